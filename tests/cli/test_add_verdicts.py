@@ -117,9 +117,8 @@ def test_dates_that_the_adds_filter_leaves_out_are_not_missing(add, dataset, clu
     assert (stored.total, stored.dates) == (of_files.total, of_files.dates)
 
 
-@pytest.mark.xfail(strict=True, reason="the long column's hashes place the rows, so it stays one of integers")
 def test_numbered_cards_may_be_joined_by_one_with_letters(add):
-    add("a.parquet", changed(taps(0), card=lambda card: int(card[:7], 16)))
+    add("a.parquet", changed(taps(0), card=lambda card: int(card[:7], 16)), as_text="card")
     assert add("b.parquet", taps(1)).rows == 400
 
 

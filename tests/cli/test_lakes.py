@@ -94,9 +94,28 @@ def test_the_commands_read_both(cluster, delta, iceberg, tmp_path, monkeypatch):
     run("verify", tmp_path / "r", "iceberg:lake.city.taps")
 
 
-def test_a_deletion_vector_is_applied(tmp_path):
+def respell(folder):
+    """Gives the table's largest file its names in capitals, as Spark leaves those of a converted table."""
+    path = max(folder.rglob("*.parquet"), key=lambda own: own.stat().st_size)
+    size, table = path.stat().st_size, pq.ParquetFile(path).read()
+    pq.write_table(table.rename_columns([name.upper() for name in table.column_names]), path)
+    for log in folder.glob("_delta_log/*.json"):
+        log.write_text(log.read_text().replace(f'"size":{size},', f'"size":{path.stat().st_size},'))
+
+
+def test_a_file_may_spell_the_columns_in_another_case(tmp_path):
+    taps = week(0).set_column(3, "fare", pc.binary_join_element_wise(week(0)["fare"], "50% off", ": "))
+    deltalake.write_deltalake(folder := tmp_path / "a table", taps, partition_by=["fare"])
+    respell(folder)
+    assert Counter(read(folder)) == Counter(rows(taps))
+
+
+@pytest.mark.parametrize("is_respelled", [False, True])
+def test_a_deletion_vector_is_applied(tmp_path, is_respelled):
     """`deltalake` deletes by rewriting files, so this commit is written as the protocol describes it."""
     deltalake.write_deltalake(tmp_path, week(0), configuration={"delta.enableDeletionVectors": "true"})
+    if is_respelled:
+        respell(tmp_path)
     log = tmp_path / "_delta_log"
     (added,) = (each["add"] for each in map(json.loads, (log / f"{0:020}.json").open()) if "add" in each)
     bitmap = struct.pack("<IQI", 1681511377, 1, 0) + pyroaring.BitMap([0, 2]).serialize()

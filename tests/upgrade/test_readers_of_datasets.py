@@ -46,14 +46,7 @@ def test_later_adds_are_checked_as_fits_are(release, tmp_path):
             assert dataset.add(file(1, "2.50")).rows == 336
 
 
-IS_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/a-releases-adds-recorded-too-little.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("clock", "value", "is_sound"), [pytest.param("06", "1.200", False, marks=IS_OPEN), ("6", "3,5", True)]
-)
+@pytest.mark.parametrize(("clock", "value", "is_sound"), [("06", "1.200", False), ("6", "3,5", True)])
 def test_a_later_file_is_compared_with_the_releases(release, tmp_path, clock, value, is_sound):
     def file(day, clock, value):
         lines = (
@@ -82,6 +75,12 @@ def test_a_later_file_is_compared_with_the_releases(release, tmp_path, clock, va
         with contextlib.suppress(InputError):
             cluster.dataset("taps").add(file(4, clock, value))
         assert cluster.dataset("taps").show().rows == (120 if is_sound else 60)
+        if not is_sound:
+            with pytest.raises(InputError, match="say --thousands"):
+                cluster.dataset("taps").add(file(4, clock, value))
+            cluster.dataset("taps").add(file(4, clock, value), thousands=".")
+            cluster.dataset("taps").add(file(5, clock, value))
+            assert fit(cluster.dataset("taps"), 1, cluster=cluster).summary.total == 180 * 1200
 
 
 @pytest.mark.parametrize(("stored", "later"), [(["6"], "06"), (["06"], "6"), (["6", "07"], "07")])

@@ -110,6 +110,10 @@ class ReadingFlags:
     strip_zeros: Annotated[
         bool, _input("--strip-zeros", help="Join labels that differ in leading zeros, as 0451 and 451.")
     ] = False
+    as_text: Annotated[
+        str | None,
+        _input(metavar="A,B", help="Columns of integers that may later have letters in their labels."),
+    ] = None
     key: Annotated[
         str | None,
         _input(metavar="A,B", help="The columns that identify a row. Of rows with one key, the last counts."),
@@ -170,7 +174,7 @@ class ReadingFlags:
     def options(self) -> Options:
         # A switch that is not given is not turned off: a warm start may have it from the earlier result.
         values = {name: value for name, value in dataclasses.asdict(self).items() if value is not False}
-        for name in ("modes", "missing", "columns", "key", "closed", "public", "fix"):
+        for name in ("modes", "missing", "columns", "as_text", "key", "closed", "public", "fix"):
             if values.get(name) is not None:
                 values[name] = values[name].split(",")
         if self.leave_out:

@@ -42,6 +42,7 @@ class Options(TypedDict, total=False):
     missing: Sequence[str] | None
     exact_labels: bool
     strip_zeros: bool
+    as_text: Sequence[str] | None
     key: Sequence[str] | None
     allow_overlap: bool
     multiline: bool
@@ -89,6 +90,7 @@ _CHECKED_AS: dict[str, Any] = {
     "day_starts": str | None,
 }
 _DAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
+_LISTS = ("as_text", "key", "public", "fix")
 _RANGES = {
     "rank": (1, MAX_RANK),
     "period": (1, 2**31 - 1),
@@ -132,7 +134,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
                 days = spelled_out(_listed(value), values.get("since"), values.get("until"))
                 plain = [_day(flag, day) for day in days]
             plain = _week_start(value) if value is not None and name == "week_starts" else plain
-            plain = _listed(value) if value is not None and name in ("key", "public", "fix") else plain
+            plain = _listed(value) if value is not None and name in _LISTS else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
             values[name] = msgspec.convert(plain, _CHECKED_AS.get(name, int))
         except (msgspec.ValidationError, AttributeError, TypeError, KeyError) as error:

@@ -13,6 +13,7 @@ import pyarrow as pa
 from elastic_cp import objects
 from elastic_cp.client.interrupts import interruptibly
 from elastic_cp.client.lake_names import METADATA, VERSION_HINT, Lake, lake_named
+from elastic_cp.client.odd_columns import writable
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.input.lakes import SNAPSHOT_KEY
 
@@ -113,7 +114,9 @@ def _library(module: str, extra: str, lake: Lake) -> Any:
 
 
 def _delta_batches(table: Any) -> Iterator[pa.RecordBatch]:
-    batches = interruptibly(lambda: iter(pa.RecordBatchReader.from_stream(table.scan())))
+    from elastic_cp.client.delta_files import current_rows
+
+    batches = interruptibly(lambda: current_rows(table))
     while (batch := interruptibly(lambda: next(batches, None))) is not None:
         yield batch
 
@@ -136,7 +139,7 @@ def _iceberg_batches(table: Any) -> Iterator[pa.RecordBatch]:
 def _marked(place: str, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.Table]:
     with _explained(place):
         for batch in batches:
-            yield pa.table(batch.columns, batch.schema.names, metadata={SNAPSHOT_KEY: place})
+            yield writable(pa.table(batch.columns, batch.schema.names, metadata={SNAPSHOT_KEY: place}))
 
 
 @contextmanager

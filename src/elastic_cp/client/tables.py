@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 import os
+import sys
 import tempfile
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
@@ -17,10 +18,10 @@ import pyarrow.parquet as pq
 from numpy.typing import ArrayLike
 
 from elastic_cp.client.input_names import paths_in
+from elastic_cp.client.odd_columns import stand_in, writable
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.snapshots import is_a, snapshot_of
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import plain_text
 from elastic_cp.tensor.source import PART_KEY, RANGES_KEY, VALUE_KEY
 
 _ROWS_A_GROUP = 250_000
@@ -140,7 +141,9 @@ def _lazy_parts(data: Any) -> Iterator[pa.Table] | None:
         return _read(lambda: data.collect_batches(chunk_size=_ROWS_A_GROUP))
     if _is_a_scan(data):
         return _read(data.to_batches)
-    if isinstance(data, pa.RecordBatchReader) or is_a(data, "duckdb", "DuckDBPyRelation"):
+    if isinstance(data, pa.RecordBatchReader):
+        return _read(lambda: data)
+    if is_a(data, "duckdb", "DuckDBPyRelation"):
         return _read(lambda: pa.RecordBatchReader.from_stream(data))
     return None
 
@@ -181,13 +184,15 @@ def as_table(data: Any) -> pa.Table:
         if isinstance(data, Coordinates):
             return data.to_arrow()
         if is_a(data, "pandas", "DataFrame"):
-            return _writable(_from_pandas(data))
+            return writable(_from_pandas(data))
         if isinstance(data, Mapping):
-            return _writable(pa.table({name: _column(name, cells) for name, cells in data.items()}))
+            return writable(pa.table({name: _column(name, cells) for name, cells in data.items()}))
         if is_a(data, "polars", "DataFrame"):
             return _from_polars(data)
+        if isinstance(data, pa.Table | pa.RecordBatch):
+            return writable(data if isinstance(data, pa.Table) else pa.Table.from_batches([data]))
         if hasattr(data, "__arrow_c_stream__"):
-            return _writable(pa.table(data))
+            return writable(pa.table(data))
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
         cause = "; ".join(map(str, error.args))
         raise InputError(f"the data cannot be made into a table: {cause}") from error
@@ -214,25 +219,18 @@ def _as_values(cells: np.ndarray) -> np.ndarray:
     return cells.astype(np.float64) if cells.dtype.kind in "bf" else cells
 
 
-def _writable(table: pa.Table) -> pa.Table:
-    """Parquet joins the chunks' categories, which may outgrow their codes, and takes no null or view."""
-    for position, field in enumerate(table.schema):
-        if pa.types.is_dictionary(field.type) and table.num_rows:
-            chunks = [plain_text(chunk) for chunk in table.column(position).chunks]
-            kind = pa.dictionary(pa.int32(), chunks[0].type.value_type)
-            has_null = any(chunk.dictionary.null_count for chunk in chunks)
-            column = pa.chunked_array(chunks).cast(kind.value_type if has_null else kind)
-            table = table.set_column(position, field.name, column)
-    return table
-
-
 def _from_polars(frame: Any) -> pa.Table:
     """Polars hands a column of Python objects to Arrow as their addresses."""
-    table = pa.table(frame)
-    for position, cells in enumerate(frame.iter_columns()):
+
+    def converted(cells: Any) -> Any:
         if is_a(cells.dtype, "polars", "Object"):
-            table = table.set_column(position, cells.name, _column(cells.name, cells))
-    return _writable(table)
+            return _column(cells.name, cells)
+        try:
+            return pa.table(cells.to_frame()).column(0)
+        except pa.ArrowInvalid as error:
+            return stand_in(len(cells), f"{cells.dtype}: {error}")
+
+    return writable(pa.table(list(map(converted, frame.iter_columns())), frame.columns))
 
 
 def _column(name: object, cells: Any) -> Any:
@@ -243,6 +241,17 @@ def _column(name: object, cells: Any) -> Any:
         raise InputError(f"the column {name!r} is a {type(cells).__name__}; give a list or an array of cells")
     if isinstance(cells, Iterator) or is_a(getattr(cells, "dtype", None), "polars", "Object"):
         cells = list(cells)
+    try:
+        return _converted(cells)
+    except MemoryError:
+        raise
+    except Exception as error:  # The cells' own methods may raise anything.
+        return stand_in(len(cells), error)
+
+
+def _converted(cells: Any) -> pa.Array:
+    if isinstance(cells, np.ndarray) and not cells.dtype.isnative:
+        cells = cells.astype(cells.dtype.newbyteorder("="))
     if isinstance(cells, np.ndarray) and cells.dtype.kind in "mM":
         cells = _in_plain_unit(cells)
     elif _has_numpy_times(cells):
@@ -310,18 +319,36 @@ def _from_pandas(frame: Any) -> pa.Table:
             ahead[f"__index_level_{number}__"] = cells
     for position, (name, cells) in enumerate(ahead.items()):
         frame.insert(position, name, cells)
-    for name, kind in frame.dtypes.items():
-        if _has_numpy_times(frame[name]):
-            frame[name] = _column(name, frame[name]).to_pandas()
-        # Arrow would keep a period as a bare ordinal, and an interval as a pair of numbers.
-        elif _holds_spans(kind):
-            frame[name] = frame[name].astype("category").cat.rename_categories(str)
-        elif _holds_objects(kind) and not _converts(frame[name]):
-            frame[name] = frame[name].astype(object).map(_text, na_action="ignore")
+    for name in frame.columns:
+        try:
+            if (plain := _plain_series(cells := frame[name])) is not cells:
+                frame[name] = plain
+        except MemoryError:
+            raise
+        except Exception as error:  # The cells' own methods may raise anything.
+            frame[name] = sys.modules["pandas"].arrays.ArrowExtensionArray(stand_in(len(frame), error))
     table = pa.Table.from_pandas(frame, preserve_index=False)
     axes = [{"name": str(name)} for name in frame.columns.names if name is not None]
     described = {"index_columns": list(map(str, ahead)), "column_indexes": axes}
     return table.replace_schema_metadata({"pandas": json.dumps(table.schema.pandas_metadata | described)})
+
+
+def _plain_series(cells: Any) -> Any:
+    """In a form that Arrow takes. Raises an error if there is none."""
+    if is_a(cells.dtype, "pandas", "SparseDtype"):
+        cells = cells.sparse.to_dense()
+    if isinstance(kind := cells.dtype, np.dtype) and not kind.isnative:
+        cells = cells.astype(kind.newbyteorder("="))
+    if _has_numpy_times(cells):
+        return _converted(cells).to_pandas()
+    # Arrow would keep a period as a bare ordinal, and an interval as a pair of numbers.
+    if _holds_spans(kind):
+        return cells.astype("category").cat.rename_categories(str)
+    if _holds_objects(kind) and not _converts(cells):
+        cells = cells.astype(object).map(_text, na_action="ignore")
+        pa.array(cells, from_pandas=True)
+    pa.array(cells.iloc[:1], from_pandas=True)
+    return cells
 
 
 def _holds_objects(kind: Any) -> bool:

@@ -18,6 +18,7 @@ from elastic_cp.tensor.days.calendar import TIME_PARTS, DayHours, date_of, joine
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import Unknown
+from elastic_cp.tensor.input.zones import ZoneRules
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.spellings import fractions_in
 
@@ -27,7 +28,7 @@ Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
 
 MOST_MODES = 8
-READER_EDITION = 7
+READER_EDITION = 8
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
 """What R, spreadsheets, pandas and databases write for a missing cell."""
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
@@ -105,6 +106,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     shape: tuple[int, ...] | None = None
     """A size for each mode. 0 leaves that mode to its labels."""
     timezone: str | None = None
+    zone_rules: ZoneRules | None = None
+    """The client's, while a job runs. Neither a dataset nor a result keeps them."""
     drop_incomplete: bool = False
     date_order: DateOrder | None = None
     """How to read 01/02/2024, where the files do not show it."""
@@ -116,6 +119,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Replaces MISSING."""
     exact_labels: bool = False
     strip_zeros: bool = False
+    as_text: tuple[str, ...] | None = None
+    """Columns whose integers are read as text, so that a dataset can take any label in them later."""
     key: tuple[str, ...] | None = None
     """The columns that identify a row."""
     allow_overlap: bool = False
@@ -207,6 +212,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def labels_as_written(self) -> bool:
         return self.exact_labels or self.first_edition
+
+    @property
+    def trims_zero_bytes(self) -> bool:
+        """An earlier release's dataset has them in its labels and keys."""
+        return self.spelling_edition >= 8
 
     @property
     def may_drop_rows(self) -> bool:

@@ -48,6 +48,7 @@ from elastic_cp.resources import parse_memory
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import check_present, local_files
+from elastic_cp.tensor.input.zones import rules_for
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
 
@@ -204,8 +205,21 @@ class Cluster:
         if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
             manifests.check_here(spec.inputs, uploads, spec.options)
             spec = neighbours.noted_in(spec, uploads)
+        if spec.inputs:
+            options = self._with_zone_rules(
+                control, spec.options, spec.change.dataset if spec.change else name
+            )
+            spec = msgspec.structs.replace(spec, options=options)
         spec = msgspec.structs.replace(spec, submitter=spec.submitter or _user())
         return self._job(self._run(control.submit(spec, uploads, rows)))
+
+    def _with_zone_rules(self, control: Control, options: InputOptions, dataset: str | None) -> InputOptions:
+        """The nodes may have other releases of `tzdata`."""
+        zone = options.timezone
+        if dataset and (not zone or "timezone" in options.borrowed):
+            record = self._run(control.registry.dataset(dataset))
+            zone = (record.options.timezone if record else None) or zone
+        return msgspec.structs.replace(options, zone_rules=rules_for(zone))
 
     def dataset(self, name: str) -> Dataset:
         """It need not exist before its first `add`."""
@@ -310,6 +324,7 @@ class Cluster:
 
         if not (self.config.is_local or named_by(tuple(paths))):
             Comparison(self._control, self._run, paths).require_seen()
+        options = self._with_zone_rules(self._control, options, named_by(tuple(paths)))
         return self._run(sum_on_nodes(self._control, paths, options, modes, by, clock, loss))
 
     def read_dataset(

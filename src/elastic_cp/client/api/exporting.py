@@ -218,7 +218,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         copies_on_one_host=record.one_host,
         options={
             **msgspec.to_builtins(spec.settings),
-            **msgspec.to_builtins(reading),
+            **msgspec.to_builtins(msgspec.structs.replace(reading, zone_rules=None)),
             "rank": manifest.rank,
             "grid": spec.grid,
             "partition": spec.partition,

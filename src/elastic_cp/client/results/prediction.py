@@ -25,6 +25,7 @@ from elastic_cp.tensor.arrays import (
     plain_text,
     text_array,
 )
+from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns.cells import BadCell
 from elastic_cp.tensor.input.columns.timestamps import local_seconds, time_labels
 from elastic_cp.tensor.input.formats.parquet_types import of_extension
@@ -203,7 +204,7 @@ def _comparable(labels: pa.Array) -> pa.Array:
 def _in_every_unit(times: pa.Array) -> list[pa.Array]:
     """A label has as many decimals as the fitted column's unit had."""
     finest = pa.time64("ns") if pa.types.is_time(times.type) else pa.timestamp("ns", times.type.tz)
-    texts = [times.cast(finest, safe=False).cast(pa.string())]
+    texts = [zones.as_text(times.cast(finest, safe=False))]
     for zeros in (r"(\.\d{6})000", r"(\.\d{3})000", r"()\.000"):
         texts.append(pc.replace_substring_regex(texts[-1], zeros + r"(\D|$)", r"\1\2"))
-    return [times.cast(pa.string()), *texts]
+    return [zones.as_text(times), *texts]

@@ -112,7 +112,8 @@ def days_of(labels: pa.Array) -> Array | None:
 def are_months(days: Iterable[int]) -> bool:
     """Whether they stand for months, by their first days or their last, so that weekdays mean nothing."""
     own = np.unique(np.fromiter(days, np.int64)).astype("datetime64[D]")
-    return len(own) > 1 and any((each.astype("datetime64[M]") == each).all() for each in (own, own + 1))
+    following = own + np.timedelta64(1, "D")
+    return len(own) > 1 and any((each.astype("datetime64[M]") == each).all() for each in (own, following))
 
 
 def named_weekdays(labels: pa.Array) -> Array | None:

@@ -18,7 +18,7 @@ from elastic_cp.errors import InputError, require_utf8
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.access import check_allowed, is_allowed, readable
 from elastic_cp.tensor.input.formats import extent
-from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, codec_of, open_bytes, open_stored
+from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
 from elastic_cp.tensor.input.search import Manifest, Search, common_root, unmatched
 from elastic_cp.tensor.source import READER_EDITION, InputFile, InputOptions
@@ -279,7 +279,5 @@ def _identify(path: str) -> tuple[int, int, str, bytes | None]:
 
 def _likeness(path: str, content: bytes | None) -> str:
     """Of the start of the content. Its length is not known without decompressing it all."""
-    if content is None or codec_of(path):
-        with open_bytes(path, content) as stream:
-            content = stream.read(_END_BYTES)
-    return xxhash.xxh3_128_hexdigest(content[:_END_BYTES])
+    with open_bytes(path, content) as stream:
+        return xxhash.xxh3_128_hexdigest(stream.read(_END_BYTES))

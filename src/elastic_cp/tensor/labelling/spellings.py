@@ -53,14 +53,19 @@ def trimmed_if_padded(texts: pa.Array) -> pa.Array | None:
     return None if bare is texts or bare.equals(texts) else bare
 
 
-def tidied(column: pa.Array, *, padded: bool = True) -> pa.Array:
-    """Text, coded or not, without padding or invisible marks, with plain spaces and composed accents."""
+def tidied(column: pa.Array, *, padded: bool = True, trims_zeros: bool = True) -> pa.Array:
+    """Text, coded or not, without padding or invisible marks, with plain spaces and composed accents.
+
+    Types of a fixed width, such as ClickHouse's FixedString, pad with zero bytes.
+    """
 
     def tidy(words: pa.Array) -> pa.Array:
         words = pc.replace_substring_regex(words, r"[\x{200b}\x{200e}\x{200f}\x{2060}\x{feff}]", "")
         words = pc.replace_substring_regex(pc.utf8_normalize(words, "NFC"), r"\p{Zs}", " ")
         return pc.utf8_trim_whitespace(words)
 
+    if padded and trims_zeros and not text_bytes(words_of(column)).all():
+        column = _by_word(column, lambda words: pc.ascii_rtrim(words, "\0 "))
     words = words_of(column)
     if text_bytes(words).min(initial=0) < 0:
         return _by_word(column, tidy)

@@ -31,7 +31,7 @@ _LENIENT = ("multiline", "trust_quotes", "trust_lone_quotes", "drop_incomplete")
 """They only let through what would be refused, and hold from the first add that gives them."""
 _SAID_WHEN_NEEDED = ("date_order", "time_format", "missing", "thousands")
 """They tell how files are written, and hold likewise."""
-_OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "key", "first_index")
+_OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "as_text", "key", "first_index")
 """They decided what the stored rows are."""
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
 _EDITIONS = ("reader_edition", "dataset_edition")
@@ -68,7 +68,7 @@ def options_of_add(
     sayable = {*_SAID_WHEN_NEEDED}
     if all(column.time_part != INSTANT for column in columns.key):  # A zone would move those.
         sayable.add("timezone")
-    free = {*CONSENT, *_LENIENT, *_GATHERED, *_EDITIONS, *(sayable - _stated(stored).keys())}
+    free = {"zone_rules", *CONSENT, *_LENIENT, *_GATHERED, *_EDITIONS, *(sayable - _stated(stored).keys())}
     in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
     _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
     own = {field: getattr(given, field) for field in (*CONSENT, "unknown")}
@@ -83,7 +83,7 @@ def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema
     if given := options.unknown:
         matched(columns, options)  # A list that no fit could use is refused before it is kept.
     options = replace(options, unknown=gathering.of_add(stored.unknown, given, columns, options))
-    options = replace(options, where=veiling.without_tokens(options.where))
+    options = replace(options, where=veiling.without_tokens(options.where), zone_rules=None)
     consent = {field: getattr(options, field) or getattr(stored, field) for field in CONSENT}
     return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes), **consent)
 

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.tensor.arrays import as_arrow, as_hex, as_numpy, decoded, is_bytes, is_text, text_array
+from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.labelling.float_ids import (
     CUT,
     DIGITS_OF_C,
@@ -55,7 +56,7 @@ class BadCell(Exception):
 
 
 def bad_cell(column: pa.Array, row: int, complaint: str, alike: np.ndarray | None = None) -> BadCell:
-    (cell,) = decoded(column[row : row + 1]).cast(pa.string()).to_pylist()
+    (cell,) = zones.as_text(column[row : row + 1]).to_pylist()
     shown = cell if len(cell) <= _SHOWN_CHARACTERS else cell[:_SHOWN_CHARACTERS] + "..."
     return BadCell(row, f"{shown!r} {complaint}" if is_text(column.type) else f"{shown} {complaint}", alike)
 
@@ -154,7 +155,7 @@ def stored_integers(texts: pa.Array, options: InputOptions) -> pa.Array:
     texts = without_idle_zeros(texts) if options.strip_zeros else texts
     complaint = (
         "is not a plain integer, as all labels of this column must be in the dataset; "
-        "write it so, or begin a new dataset with these files among its first"
+        "write it so, or begin a new dataset with --as-text for this column"
     )
     integers = _cast(texts, pa.int64(), complaint)
     refuse(texts, as_numpy(pc.not_equal(integers.cast(texts.type), texts)), complaint)
@@ -196,10 +197,10 @@ def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
     return _cast(column, pa.string(), "is not UTF-8 text")
 
 
-def tidy_labels(column: pa.Array, *, padded: bool) -> pa.Array:
+def tidy_labels(column: pa.Array, *, padded: bool, trims_zeros: bool) -> pa.Array:
     """Nothing has checked yet that Parquet's strings are UTF-8."""
     try:
-        return tidied(column, padded=padded)
+        return tidied(column, padded=padded, trims_zeros=trims_zeros)
     except pa.ArrowInvalid:
         require_utf8(column)
         raise

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
+from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns import counts, doubts, samples
 from elastic_cp.tensor.input.columns.cells import BadCell, unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
@@ -59,6 +60,8 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         return Schema(modes=(), value=None, only_line=line) if line else None
     asked = [_split_mode(table, _with_part(table, text, options)) for text in options.modes or ()]
     named = [table.find(name) for each in asked for name in (each.column, each.clock_column) if name]
+    for name in (options.as_text or ()) if options.dataset_edition is None else ():
+        table.find(name if name in table.types else name.strip())
     value, key = _value_column(table, options, named), _key_columns(table, options)
     if not asked:  # A key of one column is unique by row, and so is no mode.
         named = [name for name in table.types if not _is_value(table, name, value, options) and [name] != key]
@@ -67,7 +70,8 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     unsure_value = value is not None and not options.value and value.lower() == "value"
     unsure_value = unsure_value and table.first_index is None and not table.ranges()
     all_columns = unsure_value or table.stored.untyped
-    sample = samples.first_rows(table, list(table.types if all_columns else dict.fromkeys([*named, *key])))
+    flat = [name for name, kind in table.types.items() if all_columns and not pa.types.is_nested(kind)]
+    sample = samples.first_rows(table, list(dict.fromkeys([*flat, *named, *key])))
     if sample is None:
         return None
     spelled = [table.find(each.column) for each in asked if not each.part] if asked else named
@@ -147,7 +151,7 @@ def _utc_clock(table: Table, names: list[str], options: InputOptions) -> str | N
 def _refuse_unusable(table: Table, name: str, cells: pa.Array, *, is_value: bool) -> None:
     try:
         if is_bytes(cells.type) if is_value else pa.types.is_timestamp(cells.type):
-            cells[: None if is_bytes(cells.type) else 1].cast(pa.string())
+            zones.as_text(cells[: None if is_bytes(cells.type) else 1])
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
         raise InputError(f"{table.path}, column {name!r}: {unusable(cells, error)}") from None
 
@@ -348,7 +352,10 @@ def _label_mode(
 ) -> Mode:
     kind = table.types[column]
     text = Mode(name=name, kind="text", label_type="string")
+    is_number = pa.types.is_integer(kind) or pa.types.is_floating(kind) or pa.types.is_decimal(kind)
     if column in table.untyped or pa.types.is_null(kind):
+        return replace(text, label_type="auto")
+    if is_number and column.lower() in (own.strip().lower() for own in options.as_text or ()):
         return replace(text, label_type="auto")
     if kind == pa.uint64() and table.exceeds_int64(column):
         return replace(text, label_type="uint64")

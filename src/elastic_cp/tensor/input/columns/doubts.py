@@ -55,10 +55,10 @@ def may_be_price(value: str, sample: Sample) -> bool:
 
 
 def of_price(value: str, *, is_later: bool = False) -> str:
-    """Input that is read as a result's was has no options of its own."""
+    """Input that is read as a result's was cannot be given a value."""
     advice = f"Say --count-rows to count each row as 1, or --value {value} to add that column up"
     if is_later:
-        advice = "The result counted its rows: rename the column, to `count` if it is to be added up"
+        advice = "The result counted its rows: rename the column to `count` to add it up, or say --count-rows"
     return f"the rows look like single events, and {value!r} may be a price rather than a count. {advice}"
 
 

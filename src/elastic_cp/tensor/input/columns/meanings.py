@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 import xxhash
 
 from elastic_cp.tensor.arrays import is_text
+from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns.time_spellings import ORDERS, DateOrder, day_number
 from elastic_cp.tensor.labelling.spellings import holds_byte
 
@@ -27,7 +28,7 @@ def meanings_of(cells: pa.Array, order: DateOrder | None) -> tuple[tuple[str, st
     """Pairs of a meaning and its label. The least by hash are kept, so that two files keep the same."""
     if not len(cells) or not (is_text(cells.type) or pa.types.is_temporal(cells.type)):
         return ()
-    first = cells[:1].cast(pa.string())[0].as_py()
+    first = zones.as_text(cells[:1])[0].as_py()
     if re.fullmatch(f"true|false|{_HASH}", first.lower()):
         keys = pc.ascii_lower(cells)
         for mark in (mark for mark in "-{}" if holds_byte(cells, mark.encode())):
@@ -35,7 +36,7 @@ def meanings_of(cells: pa.Array, order: DateOrder | None) -> tuple[tuple[str, st
         kept = pc.bottom_k_unstable(keys, _KEPT)
         pairs = dict.fromkeys(zip(keys.take(kept).to_pylist(), cells.take(kept).to_pylist(), strict=True))
         return tuple(pair for pair in pairs if re.fullmatch(f"true|false|{_HASH}", pair[1].lower()))
-    labels = pc.unique(cells)[:_TIMES_READ].cast(pa.string()).to_pylist() if _times(first, order) else []
+    labels = zones.as_text(pc.unique(cells)[:_TIMES_READ]).to_pylist() if _times(first, order) else []
     times = [(meaning, label) for label in labels for meaning in _times(label, order)]
     return tuple(sorted(times, key=lambda pair: xxhash.xxh3_64_intdigest(pair[0].encode()))[:_KEPT])
 

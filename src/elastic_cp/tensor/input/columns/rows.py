@@ -15,6 +15,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
 from elastic_cp.tensor.days import incomplete, two_columns
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
+from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns import cells, dating, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
@@ -63,6 +64,9 @@ def batches(
     names += schema.dating_column.sources if schema.dating_column else ()
     unfitted = {mode.source: table.find(mode.source) for mode in schema.unfitted_dates}
     own = {name: table.find(name) for name in names}
+    for name, zone in table.stored.clock_zones.items():
+        if cause := name in own.values() and zones.disagreement(zone, options.zone_rules):
+            raise InputError(f"{table.path}, column {name!r}: {cause}")
     # A row of another day may correct one of these.
     may_skip = (options.since or options.until) and not (schema.key or schema.rival_dates or unfitted)
     dated = schema.dated_mode if may_skip else None
@@ -222,10 +226,10 @@ class _Rows:
 
     def _signs(self, mode: Mode, name: str) -> Seen:
         if mode.time_part == INSTANT:
-            instants, zone = as_numpy(self._labels(mode)), None if mode.undated else self._options.timezone
+            instants, is_local = as_numpy(self._labels(mode)), self._options.timezone and not mode.undated
             has_seconds = any(are_few_with_seconds(self._columns[own]) for own in mode.sources)
             styles = [of_precision(instants, has_seconds=has_seconds)]
-            for quarter in repeated_quarters(instants, zone) if zone else ():
+            for quarter in repeated_quarters(instants, self._options) if is_local else ():
                 styles.append(of_repeated_quarter(*quarter, zoned=self._zoned[mode.source]))
             return Seen(numerals=frozenset(Numerals(name, style=style) for style in styles))
         if (
@@ -259,8 +263,9 @@ class _Rows:
                 continue
             if len(column) > TRIAL_LABELS and is_text(column.type) and not column.null_count:
                 column = coded_if_repeated(column)  # So each check looks at a station once.
+            is_typed, trims_zeros = name not in self._table.stored.untyped, self._options.trims_zero_bytes
             with self._column(name):
-                self._columns[name] = cells.tidy_labels(column, padded=name not in self._table.stored.untyped)
+                self._columns[name] = cells.tidy_labels(column, padded=is_typed, trims_zeros=trims_zeros)
 
     def _filter(self, schema: Schema) -> Seen:
         """Every `--where` sees the same rows, so that one cannot hide another's labels."""
@@ -479,7 +484,7 @@ class _Rows:
         if how not in self._known_times:
             with self._column(mode.source) as column:
                 if mode.clock_column:
-                    column = with_clock(column, self._columns[mode.clock_column])
+                    column = with_clock(column, self._columns[mode.clock_column], self._rules_for(column))
                 seconds = local_seconds(column, part, mode.date_order, options)
                 if mode.whole_days and (timed := seconds % DAY_S != 0).any():
                     advice = f"say {mode.source}:date in --modes to fit days, or write every cell with a time"
@@ -527,13 +532,15 @@ class _Rows:
                 cells.check_range(column, first_index, None)
             if mode.kind == "integer":
                 return column
+            if zones.zone_of(column.type):
+                column = zones.as_text(column, self._rules_for(column))
             texts = cells.text_labels(column, hexadecimal=mode.as_hex)
             if self._options.spelling_edition >= 7 and not self._options.exact_labels:
                 texts = without_odd_zeros(texts)
             if not (self._options.labels_as_written or mode.source in self._bare):
                 is_raw = is_bytes(column.type) and not mode.as_hex
                 elsewhere = samples.spread_rows(self._table, self._table.find(mode.source))
-                texts = tidied(texts) if is_raw else texts
+                texts = tidied(texts, trims_zeros=self._options.trims_zero_bytes) if is_raw else texts
                 texts = cells.one_spelling(texts, wary=self._wary, elsewhere=elsewhere)
             if self._options.reader_edition >= 7 and not (self._options.exact_labels or mode.as_hex):
                 cells.refuse_cut_ids(texts)
@@ -543,11 +550,23 @@ class _Rows:
                 texts = pc.replace_substring_regex(texts.cast(pa.string()), r"^0(\d:\d\d:\d\d)$", r"\1")
             return without_idle_zeros(texts) if self._options.strip_zeros and not mode.as_hex else texts
 
+    def _rules_for(self, column: pa.Array) -> zones.ZoneRules | None:
+        """For spelling its cells, which may have a zone."""
+        rules, zone = self._options.zone_rules, zones.zone_of(column.type)
+        if cause := zone and zones.disagreement(zone, rules):
+            raise cells.BadCell(0, cause)
+        return rules
+
     def _values(self, name: str | None, first_bad: FirstBad) -> np.ndarray:
         if name is None:
             return np.ones(self._count, np.uint8)
         with self._column(name) as column:
             likely = self._table.decimal_comma_likely or (self._wary and cells.has_decimal_comma(column))
+            # A dataset that e85b66e began has not noted whether its values had decimal commas.
+            likely |= (
+                self._options.keeps_times
+                and self._options.spelling_edition < 7 <= self._options.reader_edition
+            )
             values = cells.values(column, self._options.thousands, decimal_comma_likely=likely)
             if (bad := first_bad(values)) is not None:
                 raise cells.BadCell(*bad)

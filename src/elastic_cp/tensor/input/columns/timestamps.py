@@ -3,10 +3,9 @@
 import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta, tzinfo
 from functools import partial
 from typing import NamedTuple
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
 import pyarrow as pa
@@ -17,6 +16,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS, weekdays_of
+from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns import time_spellings as spellings
 from elastic_cp.tensor.input.columns.cells import BadCell, bad_cell, refuse, values
 from elastic_cp.tensor.input.columns.time_spellings import (
@@ -27,11 +27,11 @@ from elastic_cp.tensor.input.columns.time_spellings import (
     day_number,
     is_day,
 )
+from elastic_cp.tensor.input.zones import TICKS_A_SECOND, ZoneRules, offsets
 from elastic_cp.tensor.labelling.styles import QUARTER_NS
 from elastic_cp.tensor.source import InputOptions
 
 HOUR_S, DAY_S = 3600, 86400
-_TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _DAYS_ALLOWED = range((date(2, 1, 1) - _EPOCH.date()).days, (date(9999, 1, 1) - _EPOCH.date()).days)
 
@@ -49,26 +49,24 @@ _Seconds = tuple[np.ndarray, bool]
 
 
 def check_time_options(options: InputOptions) -> None:
-    if options.timezone is not None and _zone(options.timezone) is None:
-        raise InputError(
-            f"--timezone {options.timezone}: unknown zone; use a name such as Europe/London or UTC"
-        )
+    if options.timezone is not None:
+        _local_zone(options)
     if options.time_format not in (None, *spellings.NUMBER_FORMATS):
         spellings.spelling_of(options.time_format, wary=options.reader_edition >= 5)
 
 
-def with_clock(dates: pa.Array, clock: pa.Array) -> pa.Array:
+def with_clock(dates: pa.Array, clock: pa.Array, rules: ZoneRules | None = None) -> pa.Array:
     """Two columns as the text of one. A database's dates often carry a midnight of their own."""
     coded = decoded(dates).dictionary_encode()
-    days = pc.replace_substring_regex(coded.dictionary.cast(pa.string()), spellings.MIDNIGHT, "")
+    days = pc.replace_substring_regex(zones.as_text(coded.dictionary, rules), spellings.MIDNIGHT, "")
     return _joined([days.take(coded.indices), clock_text(decoded(clock))])
 
 
 def clock_text(clock: pa.Array) -> pa.Array:
     """A duration is the time since midnight, as pandas keeps the hours of a service day."""
     if not pa.types.is_duration(clock.type):
-        return clock.cast(pa.string())
-    seconds = as_numpy(clock.view(pa.int64())) // _TICKS_A_SECOND[clock.type.unit]
+        return zones.as_text(clock)
+    seconds = as_numpy(clock.view(pa.int64())) // TICKS_A_SECOND[clock.type.unit]
     distinct, codes = np.unique(seconds, return_inverse=True)
     texts = [f"{each // HOUR_S:02}:{each // 60 % 60:02}:{each % 60:02}" for each in distinct.tolist()]
     return text_array(texts).take(as_arrow(codes))
@@ -77,7 +75,7 @@ def clock_text(clock: pa.Array) -> pa.Array:
 def local_seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> np.ndarray:
     """Since 1970, by the local clock."""
     seconds, zoned = _checked_seconds(decoded(column), part, order, options)
-    return seconds + _offsets(seconds, ZoneInfo(options.timezone)) if zoned and options.timezone else seconds
+    return seconds + offsets(seconds, _local_zone(options)) if zoned and options.timezone else seconds
 
 
 def are_moved_midnights(column: pa.Array, order: DateOrder | None, options: InputOptions) -> bool | None:
@@ -86,7 +84,7 @@ def are_moved_midnights(column: pa.Array, order: DateOrder | None, options: Inpu
         return None
     for some in (column[:100], column):
         seconds, zoned = written_seconds(some, order, options)
-        if not zoned or _offsets(seconds[:1], ZoneInfo(options.timezone))[0] >= 0:
+        if not zoned or offsets(seconds[:1], _local_zone(options))[0] >= 0:
             return None
         if (seconds % DAY_S).any():
             return False
@@ -118,16 +116,16 @@ def read_instants(
     written, zoned = _checked_seconds(column, "hour" if undated else "date", order, options)
     nanoseconds = written * 10**9 + _nanoseconds(column, options)
     if options.timezone and not (zoned or undated):
-        seconds = _as_utc(written, zone := ZoneInfo(options.timezone))
-        nanoseconds -= (offsets := written - seconds) * 10**9
+        seconds = _as_utc(written, zone := _local_zone(options))
+        nanoseconds -= (ahead := written - seconds) * 10**9
         if options.spelling_edition >= 7:
-            nanoseconds[_offsets(seconds, zone) != offsets] ^= np.iinfo(np.int64).min
+            nanoseconds[offsets(seconds, zone) != ahead] ^= np.iinfo(np.int64).min
     return Instants(nanoseconds, zoned)
 
 
-def repeated_quarters(nanoseconds: np.ndarray, timezone: str) -> set[tuple[int, int]]:
+def repeated_quarters(nanoseconds: np.ndarray, options: InputOptions) -> set[tuple[int, int]]:
     """Of local times among these that occur twice: the first quarter hour, and the seconds to the other."""
-    found, zone = set(), ZoneInfo(timezone)
+    found, zone = set(), _local_zone(options)
     for quarter in pc.unique(as_arrow(nanoseconds // QUARTER_NS)).to_pylist():
         local = (_EPOCH + timedelta(minutes=15 * quarter)).astimezone(zone)
         first, second = (int(local.replace(fold=fold).timestamp()) for fold in (0, 1))
@@ -139,7 +137,7 @@ def repeated_quarters(nanoseconds: np.ndarray, timezone: str) -> set[tuple[int, 
 def _nanoseconds(column: pa.Array, options: InputOptions) -> np.ndarray:
     """Past the second."""
     if pa.types.is_timestamp(column.type) or pa.types.is_time(column.type):
-        ticks = _TICKS_A_SECOND[column.type.unit]
+        ticks = TICKS_A_SECOND[column.type.unit]
         counted = as_numpy(column.view(pa.int64() if column.type.bit_width == 64 else pa.int32()))
         return np.asarray(counted % ticks * (10**9 // ticks))
     pattern, given = _FRACTION, options.time_format
@@ -333,7 +331,7 @@ def _seconds(column: pa.Array, part: str, order: DateOrder | None, options: Inpu
     if not pa.types.is_timestamp(column.type) and not (clock and part in PARTS_OF_A_DAY):
         raise BadCell(0, f"the column holds {kind}, not dates with times of day; {_join(part)}")
     ticks = as_numpy(column.view(pa.int64() if column.type.bit_width == 64 else pa.int32()))
-    seconds = ticks.astype(np.int64, copy=False) // _TICKS_A_SECOND[column.type.unit]
+    seconds = ticks.astype(np.int64, copy=False) // TICKS_A_SECOND[column.type.unit]
     return seconds, not clock and column.type.tz is not None
 
 
@@ -373,9 +371,8 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
         raise bad_cell(texts, 0, f"has no date; {_join(part)}")
     orders = [order] if order else _orders(options)
     needs_time = part in CLOCK_PARTS and not spelling.whole_clock
-    is_stated = options.date_order_is_stated
-    seconds, zoned = _spelled_seconds(texts, spelling, orders, needs_time, complaint, is_stated=is_stated)
-    return (seconds - (_zone_seconds(spelling.zone) or 0), True) if spelling.zone else (seconds, zoned)
+    seconds, zoned = _spelled_seconds(texts, spelling, orders, needs_time, complaint, options)
+    return (seconds - _zone_seconds(spelling.zone), True) if spelling.zone else (seconds, zoned)
 
 
 def _iso(texts: pa.Array) -> pa.Array | None:
@@ -393,8 +390,7 @@ def _spelled_seconds(
     orders: list[DateOrder],
     needs_time: bool,
     complaint: str,
-    *,
-    is_stated: bool,
+    options: InputOptions,
 ) -> _Seconds:
     """Splits each distinct cell into fields, which have so few distinct values that Python can read them."""
     coded = texts.dictionary_encode()
@@ -426,6 +422,7 @@ def _spelled_seconds(
             orders = spellings.possible_orders(fields["day"].dictionary.to_pylist(), orders)
             unclear = f"could be in more than one order; say which with --date-order {' or '.join(orders)}"
             read("day", lambda day: 0 if len({day_number(day, o) for o in orders}) == 1 else None, unclear)
+        is_stated = options.date_order_is_stated
         number = partial(day_number, order=orders[0], day_format=spelling.day_format, is_stated=is_stated)
         seconds += read("day", number) * DAY_S
     zoned = read("zone", bool)
@@ -435,11 +432,15 @@ def _spelled_seconds(
     if zoned[0]:
         if not spelling.day_groups:
             raise bad_cell(texts, 0, f"has a zone, but no date; {_join('hour')}")
-        seconds -= read("zone", _zone_seconds, "names an unknown zone")
+        seconds -= read("zone", _zone_seconds)
         for code, name in enumerate(fields["zone"].dictionary.to_pylist()):
             if "/" in name:
-                rows = np.flatnonzero(as_numpy(fields["zone"].indices)[codes] == code)
-                seconds[rows] = _as_utc(seconds[rows], ZoneInfo(name))
+                rows = as_numpy(fields["zone"].indices)[codes] == code
+                if cause := zones.disagreement(name, options.zone_rules):
+                    raise BadCell(int(rows.argmax()), cause, rows)
+                if (zone := zones.zone_named(name, options.zone_rules)) is None:
+                    raise bad_cell(texts, int(rows.argmax()), "names an unknown zone", rows)
+                seconds[rows] = _as_utc(seconds[rows], zone)
     return seconds, bool(zoned[0])
 
 
@@ -447,44 +448,24 @@ def _joined(columns: list[pa.Array]) -> pa.Array:
     return columns[0] if len(columns) == 1 else pc.binary_join_element_wise(*columns, text_array([" "])[0])
 
 
-def _zone(name: str) -> ZoneInfo | None:
-    with suppress(ZoneInfoNotFoundError, ValueError, OSError):
-        return ZoneInfo(name)
-    return None
+def _local_zone(options: InputOptions) -> tzinfo:
+    if (zone := zones.zone_named(options.timezone or "", options.zone_rules)) is None:
+        raise InputError(
+            f"--timezone {options.timezone}: unknown zone; use a name such as Europe/London or UTC"
+        )
+    return zone
 
 
-def _zone_seconds(zone: str) -> int | None:
+def _zone_seconds(zone: str) -> int:
     """0 for a zone's name, whose offset depends on the day."""
     if not zone.startswith(("+", "-")):
-        return 0 if "/" not in zone or _zone(zone) else None
+        return 0
     digits = zone[1:].replace(":", "")
     return int(zone[0] + "1") * (int(digits[:2]) * HOUR_S + int(digits[2:] or 0) * 60)
 
 
-def _as_utc(local_seconds: np.ndarray, zone: ZoneInfo) -> np.ndarray:
+def _as_utc(local_seconds: np.ndarray, zone: tzinfo) -> np.ndarray:
     """Of an hour that occurs twice, either may be taken."""
     near = local_seconds.clip((_DAYS_ALLOWED.start + 1) * DAY_S, (_DAYS_ALLOWED.stop - 1) * DAY_S)
-    utc_seconds: np.ndarray = local_seconds - _offsets(near - _offsets(near, zone), zone)
+    utc_seconds: np.ndarray = local_seconds - offsets(near - offsets(near, zone), zone)
     return utc_seconds
-
-
-def _offsets(utc_seconds: np.ndarray, zone: ZoneInfo) -> np.ndarray:
-    """Asks the zone twice for each day, and for each minute only on days when the clocks change."""
-
-    def offsets_at(moments: np.ndarray) -> np.ndarray:
-        local = ((_EPOCH + timedelta(seconds=moment)).astimezone(zone) for moment in moments.tolist())
-        return np.array([(time.utcoffset() or timedelta()).total_seconds() for time in local], np.int64)
-
-    days = utc_seconds // DAY_S
-    first = days.min()
-    days -= first
-    present = np.flatnonzero(np.bincount(days))
-    at_start, at_end = np.zeros((2, present[-1] + 1), np.int64)
-    at_start[present] = offsets_at((first + present) * DAY_S)
-    at_end[present] = offsets_at((first + present + 1) * DAY_S)
-    offsets: np.ndarray = at_start[days]
-    if (at_start != at_end).any():
-        rows = np.flatnonzero((at_start != at_end)[days])
-        minutes, which = np.unique(utc_seconds[rows] // 60, return_inverse=True)
-        offsets[rows] = offsets_at(minutes * 60)[which]
-    return offsets

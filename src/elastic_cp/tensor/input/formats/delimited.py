@@ -82,19 +82,23 @@ class DelimitedTable(Table):
         elif lines[first_row:] and not options.first_edition and _RULE.fullmatch(lines[first_row][0]):
             first_row += 1
         self._names = list(options.columns or self._names)
+        below = islice(
+            self._records((line for line, _ in lines[first_row:]), self._delimiter), _LINES_LOOKED_AT
+        )
+        self._names, self._spare = _with_empty_ends(self._names, [record.fields for record in below])
         name, times = Counter(self._names).most_common(1)[0]
         if times > 1:
             cause = f"two columns are named {name!r}; {NAME_THE_COLUMNS}"
             raise text.error(0, header.start, cause)
         self._start = lines[first_row - 1][1] if first_row else 0
         self.heading = text.head[: self._start]
-        self.types = dict.fromkeys(self._names, pa.string())
-        self.untyped = self._names
+        self.untyped = [name for name in self._names if name not in self._spare]
+        self.types = dict.fromkeys(self.untyped, pa.string())
         self.rows, self.pieces = text.estimate_rows(self._start), text.pieces
         self.decimal_comma_likely = self._delimiter == ";"
         if first_row == 0 and text.head.startswith(BOM):
             self._start = len(BOM)
-        self._headers = HeaderFinder(self._names)
+        self._headers = HeaderFinder(list(self.untyped))
         if self._checks_quotes and b'"' in self.heading:
             self._refuse_swallowed_rows(0, self.heading.replace(BOM, b" " * len(BOM)))
 
@@ -142,7 +146,9 @@ class DelimitedTable(Table):
         for offset, block in self._text.blocks(piece, self._start, self._record_start, small=small):
             if self._wary:
                 self._text.refuse_zeros(offset, block)
-            written = self._cut(offset, block, names)
+            written = self._cut(offset, block, [*names, *self._spare])
+            for name in self._spare:
+                self._refuse_filled(offset, block, trimmed(written.pop(name)))
             columns = {name: trimmed(column) for name, column in written.items()}
             self._refuse_second_header(offset, block, columns)
             if self._wary and self._headers.may_be_in(columns.values()):
@@ -154,6 +160,13 @@ class DelimitedTable(Table):
                 blank = _blank_rows(self._parse(offset, block, self._names))
                 columns = {name: column.filter(as_arrow(~blank)) for name, column in columns.items()}
             yield Chunk(columns, partial(self._place, offset, block))
+
+    def _refuse_filled(self, offset: int, block: bytes, spare: pa.Array) -> None:
+        if (is_filled := as_numpy(pc.binary_length(spare)) > 0).any():
+            row = int(is_filled.argmax())
+            row -= int(_blank_rows(self._parse(offset, block, self._names))[:row].sum())
+            cause = f"more than the header's {len(self.untyped)} fields are filled; the line is ragged"
+            raise InputError(f"{self.path}, {self._place(offset, block, row)}: {cause}")
 
     def _record_start(self, text: bytes) -> int | None:
         otherwise = self._text.after_newline
@@ -209,7 +222,7 @@ class DelimitedTable(Table):
         """Without the spaces before opening quotes, which Arrow would take for the start of a bare cell."""
         ends = re.escape(self._delimiter).encode() + rb"\r\n"
         if b"\\" in block:
-            escaped = rb'(?<![^%b]) *"(?:[^"\\]|""|\\[^"])*+\\"(?! *[%b]|"|$)' % (ends, ends)
+            escaped = rb'(?<![^%b]) *"[^"\\]*+(?>(?:""|\\[^"])[^"\\]*+)*+\\"(?! *[%b]|"|$)' % (ends, ends)
             if found := re.search(escaped, block):
                 cause = 'a quote is escaped as \\", and only "" is read; in Spark, write with escape=\'"\''
                 raise self._text.error(offset + found.start(), 0, cause)
@@ -217,7 +230,7 @@ class DelimitedTable(Table):
         pairs = (np.frombuffer(block, np.uint16, (len(block) - at) // 2, at) for at in (0, 1))
         if not any((some == np.frombuffer(b' "', np.uint16)).any() for some in pairs):
             return block
-        return re.sub(rb'(?<![^%b]) *("(?:[^"]|"")*+")' % ends, rb"\1", block)
+        return re.sub(rb"(?<![^%b]) *(%b)" % (ends, quotes.QUOTED), rb"\1", block)
 
     def _skip_if_blank(self, row: arrow_csv.InvalidRow) -> Literal["skip", "error"]:
         return "error" if row.text.strip('" \t' + self._delimiter) else "skip"
@@ -255,7 +268,8 @@ class DelimitedTable(Table):
         for record in self._filled_records(offset, block):
             line = record.start
             if len(record.fields) != len(self._names):
-                cause = f"{len(record.fields)} fields where the header has {len(self._names)}"
+                usual = "the first rows have" if self._spare else "the header has"
+                cause = f"{len(record.fields)} fields where {usual} {len(self._names)}"
                 return self._text.error(offset, line, f"{cause}; the line is ragged or cut off{advice}")
         return self._text.error(offset, line, _NOT_CLOSED if b'"' in block else otherwise)
 
@@ -272,6 +286,23 @@ def _below_titles(records: list[_Record]) -> _Record | None:
     usual = Counter(row.filled for row in rows).most_common(1)[0][0]
     full, *below = dropwhile(lambda row: row.filled != usual, rows)
     return full if not has_numbers(full) and below and all(map(has_numbers, below)) else rows[0]
+
+
+def _with_empty_ends(names: list[str], rows: list[list[str]]) -> tuple[list[str], list[str]]:
+    """A name for each field of the rows, and those of them that are beyond the header and must be empty.
+
+    Some writers end the header with a delimiter, or all the rows. If only some rows are wider, their cells
+    may be shifted.
+    """
+    if len(widths := set(map(len, rows))) != 1:
+        return names, []
+    (width,) = widths
+    if width < len(names):
+        return names[:width] if all(map(is_unnamed, names[width:])) else names, []
+    if any(field.strip() for row in rows for field in row[len(names) :]):
+        return names, []
+    spare = [_UNNAMED.format(position) for position in range(len(names) + 1, width + 1)]
+    return [*names, *spare], spare
 
 
 def _count_lines(block: bytes) -> int:

@@ -20,6 +20,18 @@ SMALLEST_PIECE_BYTES = 1 << 20
 LARGEST_PIECE_BYTES = 1 << 26
 
 _CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+_MAGICS = {
+    "gzip": rb"\x1f\x8b",
+    "bz2": rb"BZh[1-9](1AY&SY|\x17rE8P\x90)",
+    "zstd": rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18",
+}
+_MAGIC_BYTES = 10
+_UNREAD_MAGICS = {
+    b"PK\3\4": "a zip archive or a workbook",
+    b"\xfd7zXZ": "an xz archive",
+    b"7z\xbc\xaf": "a 7z archive",
+    b"\4\x22\x4d\x18": "an lz4 archive",
+}
 _REQUEST_BYTES = 1 << 22
 _USUAL_COMPRESSION = 4
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n)|[^\r\n]+")
@@ -46,16 +58,27 @@ def first_bytes(path: str, content: bytes | None) -> bytes:
         return bytes(raw.read(len(PARQUET_MAGIC)))
 
 
+def _codec_shown_by(start: bytes) -> str | None:
+    """Names mislead: exporters leave `.gz` out, and browsers unpack a file but keep its name."""
+    return next((codec for codec, magic in _MAGICS.items() if re.match(magic, start)), None)
+
+
 @contextmanager
-def open_bytes(path: str, content: bytes | None = None) -> Iterator[pa.NativeFile]:
-    """The file's content, decompressed. Parquet is compressed inside, whatever its name says."""
+def _reading(path: str, content: bytes | None) -> Iterator[pa.NativeFile]:
     with (
         damage.reported(path, lambda: "cut off, damaged or unreadable"),
         open_stored(path) if content is None else pa.BufferReader(content) as raw,
     ):
-        packed = (codec := codec_of(path)) and raw.read_at(len(PARQUET_MAGIC), 0) != PARQUET_MAGIC
+        yield raw
+
+
+@contextmanager
+def open_bytes(path: str, content: bytes | None = None) -> Iterator[pa.NativeFile]:
+    """The file's content, decompressed."""
+    with _reading(path, content) as raw:
+        codec = _codec_shown_by(raw.read(_MAGIC_BYTES))
         raw.seek(0)
-        yield pa.CompressedInputStream(_buffered(raw, path), codec) if packed else raw
+        yield pa.CompressedInputStream(_buffered(raw, path), codec) if codec else raw
 
 
 def _buffered(raw: pa.NativeFile, path: str) -> pa.NativeFile:
@@ -64,7 +87,7 @@ def _buffered(raw: pa.NativeFile, path: str) -> pa.NativeFile:
 
 
 def decompressed(path: str, content: bytes) -> bytes:
-    if not codec_of(path):
+    if not _codec_shown_by(content):
         return content
     with open_bytes(path, content) as stream:
         return bytes(stream.read())
@@ -74,17 +97,24 @@ class TextFile:
     def __init__(self, path: str, text: bytes | None = None) -> None:
         """With `text`, the file is not read, and is one piece."""
         self.path, self._in_memory = path, text
-        self._compressed = text is None and codec_of(path) is not None
+        self._compressed = False
         if text is None:
-            with open_stored(path) as stream:
+            with _reading(path, None) as stream:
                 self.size: int = stream.size()
-            with self._open() as stream:
                 text = stream.read(HEAD_BYTES)
+            if _codec_shown_by(text):
+                self._compressed = True
+                with self._open() as stream:
+                    text = stream.read(HEAD_BYTES)
         else:
             self.size = len(text)
         self.head = text[:HEAD_BYTES]
         self.is_short = len(self.head) < HEAD_BYTES
         self.newline = b"\r" if self.head.count(b"\r") > 2 * self.head.count(b"\n") else b"\n"
+        for kind in (kind for magic, kind in _UNREAD_MAGICS.items() if self.head.startswith(magic)):
+            raise InputError(
+                f"{path}: it is {kind}; unpack it or save it as text, or use gzip, bzip2 or zstd"
+            )
         if b"\0" in self.head:
             raise InputError(
                 f"{path}: not UTF-8 text (it may be UTF-16, binary or damaged: it has zero bytes); "
@@ -96,11 +126,11 @@ class TextFile:
     @staticmethod
     def of(path: str, content: bytes | None) -> "TextFile":
         """`content` is as stored. If compressed it is read as a stream, since it may swell without bound."""
-        whole = content is not None and len(content) <= SMALLEST_PIECE_BYTES and not codec_of(path)
+        whole = content is not None and len(content) <= SMALLEST_PIECE_BYTES and not _codec_shown_by(content)
         return TextFile(path, content if whole else None)
 
     def _open(self) -> AbstractContextManager[pa.NativeFile]:
-        return open_bytes(self.path) if self._in_memory is None else open_bytes("", self._in_memory)
+        return open_bytes(self.path) if self._compressed else _reading(self.path, self._in_memory)
 
     def first_lines(self) -> Iterator[tuple[str, int]]:
         """The whole lines of the head, each with the offset of its end."""

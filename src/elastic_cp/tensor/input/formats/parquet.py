@@ -53,13 +53,15 @@ class ParquetTable(Table):
         self._decodes_natively = options.decodes_natively and not objects.is_url(path)
         # Nanoseconds, which Arrow would take, wrap around outside the years 1678 to 2262.
         self._int96_unit = None if options.first_edition else "us"
-        with damage.reported(path, lambda: "cut off, damaged or not a Parquet file"):
-            self._footer, self._schema = _read_footer(path, self._int96_unit)
+        with (
+            damage.reported(path, lambda: "cut off, damaged or not a Parquet file"),
+            open_stored(path) as stream,
+        ):
+            self._footer, self._schema = read_footer(stream, self._int96_unit)
         if len(set(self._schema.names)) < len(self._schema):
             raise InputError(f"{path}: two columns have the same name: {', '.join(self._schema.names)}")
-        self._meanings = (
-            {} if options.first_edition else meanings(self._footer, self._schema, options.reader_edition)
-        )
+        self._meanings = {} if options.first_edition else meanings(self._footer, self._schema, options)
+        self.clock_zones = {name: own.zone for name, own in self._meanings.items() if own.zone}
         levels = {} if options.first_edition else index_levels(self._schema)
         self._stored_names, self.types = {}, {}
         for field in self._schema:
@@ -259,17 +261,16 @@ class ParquetTable(Table):
         )
 
 
-def _read_footer(path: str, int96_unit: str | None) -> tuple[pq.FileMetaData, pa.Schema]:
+def read_footer(stream: pa.NativeFile, int96_unit: str | None) -> tuple[pq.FileMetaData, pa.Schema]:
     """Arrow opens no file whose stored schema has a type that it lacks, such as Polars' Int128.
 
     Parquet's own types are used then. Such a column is among the fixed bytes, so none of those can be fitted.
     """
-    with open_stored(path) as stream:
-        with suppress(pa.ArrowNotImplementedError):
-            file = pq.ParquetFile(stream, coerce_int96_timestamp_unit=int96_unit)
-            return file.metadata, file.schema_arrow
-        length = 8 + int.from_bytes(stream.read_at(4, stream.size() - 8), "little")
-        footer = stream.read_at(length, stream.size() - length).replace(b"ARROW:schema", b"ARROW:unused")
+    with suppress(pa.ArrowNotImplementedError):
+        file = pq.ParquetFile(stream, coerce_int96_timestamp_unit=int96_unit)
+        return file.metadata, file.schema_arrow
+    length = 8 + int.from_bytes(stream.read_at(4, stream.size() - 8), "little")
+    footer = stream.read_at(length, stream.size() - length).replace(b"ARROW:schema", b"ARROW:unused")
     file = pq.ParquetFile(pa.BufferReader(footer), coerce_int96_timestamp_unit=int96_unit)
     unknown = pa.struct([("Int128, or another type that Arrow lacks", pa.binary())])
     fields = [f.with_type(unknown) if pa.types.is_fixed_size_binary(f.type) else f for f in file.schema_arrow]

@@ -11,10 +11,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from elastic_cp.tensor.arrays import as_hex, as_numpy, decoded, is_bytes, text_array
+from elastic_cp.tensor.input import zones
+from elastic_cp.tensor.source import InputOptions
 
 INDEX_LEVEL = re.compile(r"__index_level_(\d+)__")
 _WRITERS_ZONE = b"writer.time.zone"
@@ -33,16 +34,18 @@ _PERIOD_UNITS = {"Y-DEC": "Y", "A-DEC": "Y", "M": "M", "D": "D", "h": "h", "H": 
 class Meaning(NamedTuple):
     kind: pa.DataType
     convert: Callable[[pa.Array], pa.Array]
+    zone: str | None = None
+    """On whose clock it puts the times."""
 
 
-def meanings(footer: pq.FileMetaData, schema: pa.Schema, edition: int) -> dict[str, Meaning]:
+def meanings(footer: pq.FileMetaData, schema: pa.Schema, options: InputOptions) -> dict[str, Meaning]:
     """For the columns that must be converted. INT96 must be read in microseconds."""
-    found = {}
+    found, edition, rules = {}, options.reader_edition, options.zone_rules
     utc = pa.timestamp("us", "UTC")
     # Hive and Trino take a time to be in the writer's zone, which so turns it back into the table's clock.
     zone = (footer.metadata or {}).get(_WRITERS_ZONE, b"").decode(errors="replace") if edition >= 3 else ""
     for name in _utc_int96(footer):
-        found[name] = _on_clock_of(zone) if zone else Meaning(utc, lambda column: column.view(utc))
+        found[name] = _on_clock_of(zone, rules) if zone else Meaning(utc, lambda column: column.view(utc))
     for field in schema:
         stored = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
         if edition >= 3 and is_bytes(stored):
@@ -100,9 +103,9 @@ def wide_by(schema: pa.Schema) -> str | None:
     return next((str(axis["name"]) for axis in axes if axis.get("name") is not None), None)
 
 
-def _on_clock_of(zone: str) -> Meaning:
+def _on_clock_of(zone: str, rules: zones.ZoneRules | None) -> Meaning:
     zoned = pa.timestamp("us", re.sub("^(GMT|UTC)(?=[-+])", "", zone))
-    return Meaning(pa.timestamp("us"), lambda column: pc.local_timestamp(column.view(zoned)))
+    return Meaning(pa.timestamp("us"), lambda column: zones.on_own_clock(column.view(zoned), rules), zoned.tz)
 
 
 def _as_type(kind: pa.DataType, column: pa.Array) -> pa.Array:

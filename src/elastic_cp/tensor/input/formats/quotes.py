@@ -1,4 +1,8 @@
-"""Quotes in delimited text: which cells span lines, and where a record starts if they may."""
+"""Quotes in delimited text: which cells span lines, and where a record starts if they may.
+
+A group that repeats possessively is written `(?>...)*+`. After a failed round of a plain `(?:...)*+`, Python
+before 3.11.5 goes on from the wrong place.
+"""
 
 import re
 
@@ -9,8 +13,9 @@ import pyarrow.compute as pc
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.input.formats.lines import RecordStart
 
+QUOTED = rb'"[^"]*+(?>""[^"]*+)*+"'
 _SPACES_BEFORE_A_QUOTE = 64
-_WITHIN_A_LINE = rb' *+"[^"\r\n]*+(?:""[^"\r\n]*+)*+"'
+_WITHIN_A_LINE = rb' *+"[^"\r\n]*+(?>""[^"\r\n]*+)*+"'
 _LINE_END = re.compile(rb"[\r\n]")
 
 
@@ -30,7 +35,7 @@ def stray_quote(text: bytes, delimiter: str, width: int | None, *, is_trusted: b
     mark = re.escape(delimiter).encode()
     ends = mark + rb"\r\n"
     passed = rb'(?:%b|(?! *+"))[^%b]*+%b' % (_WITHIN_A_LINE, ends, mark)
-    spanning = re.compile(rb'(?:%b)*+(?!%b) *+("[^"]*+(?:""[^"]*+)*+")' % (passed, _WITHIN_A_LINE))
+    spanning = re.compile(rb"(?>%b)*+(?!%b) *+(%b)" % (passed, _WITHIN_A_LINE, QUOTED))
     cell_end, at = re.compile(rb" *+(?:[%b]|\Z)" % ends), 0
     lone_quotes = re.compile(rb'" *+(?=[%b]).*[%b] *+"' % (ends, ends), re.DOTALL)
     for line in open_lines(text, delimiter):
@@ -83,10 +88,10 @@ def record_start(
     mark = re.escape(delimiter).encode()
     ends, gap = mark + rb"\r\n", rb" *+" * spaced
     plain = rb'[^"%b%b]' % (ends, b" " * spaced)
-    settling = re.compile(rb'%b%b"(?:"")*+(?=[^"])|(?=[%b]%b"%b%b)' % (plain, gap, ends, gap, gap, plain))
+    settling = re.compile(rb'%b%b"(?>"")*+(?=[^"])|(?=[%b]%b"%b%b)' % (plain, gap, ends, gap, gap, plain))
     if not (settled := settling.search(text, max(0, first - 1 - spaced * _SPACES_BEFORE_A_QUOTE), reach)):
         return otherwise(text)
-    field = rb'(?:%b"(?:[^"]|"")*+"|(?!%b"))[^%b]*+' % (gap, gap, ends)
-    rest = re.compile(rb"(?:%b%b)*+%b(?:\r\n|\r(?=.)|\n)" % (field, mark, field), re.DOTALL)
+    field = rb'(?:%b%b|(?!%b"))[^%b]*+' % (gap, QUOTED, gap, ends)
+    rest = re.compile(rb"(?>%b%b)*+%b(?:\r\n|\r(?=.)|\n)" % (field, mark, field), re.DOTALL)
     found = rest.match(text, settled.end())
     return found.end() if found else None

@@ -1,9 +1,10 @@
 """What every format offers: named columns, read in chunks that know where their rows came from."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
+from types import MappingProxyType
 
 import pyarrow as pa
 
@@ -32,6 +33,8 @@ class Table(ABC):
     """The columns whose type the file does not state. They arrive as text."""
     untrimmed: Collection[str] = ()
     """Those of them whose cells the reader wants with their padding."""
+    clock_zones: Mapping[str, str] = MappingProxyType({})
+    """The columns whose times the reader puts on some zone's clock, each with that zone."""
     doubt: str | None = None
     """Why the columns should not become modes unless the user names them."""
     first_index: int | None = None

@@ -1,0 +1,91 @@
+"""The rows of a Delta table, whose files may spell a column's name in another case than its schema does.
+
+Spark matches such names. `deltalake` reads nulls for them, so the files of such a table are read here.
+"""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from urllib.parse import unquote
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from elastic_cp.tensor.input.formats.parquet import read_footer
+
+_FOOTERS_AT_ONCE = 32
+
+
+def current_rows(table: Any) -> Iterator[pa.RecordBatch]:
+    if table.metadata().configuration.get("delta.columnMapping.mode", "none") == "none":
+        files = _Files(table)
+        if files.has_other_case():
+            return files.batches()
+    schema = _importable((scan := table.scan()).schema)
+    return (pa.record_batch(batch.with_schema(schema)) for batch in scan)
+
+
+def _importable(schema: Any) -> Any:
+    """deltalake keeps the mark of an extension whose storage it has changed, and Arrow refuses such a field."""
+    for number, field in enumerate(map(schema.field, range(len(schema)))):
+        try:
+            pa.field(field)
+        except pa.ArrowInvalid:
+            schema = schema.set(number, field.with_metadata({}))
+    return schema
+
+
+class _Files:
+    def __init__(self, table: Any) -> None:
+        from deltalake.fs import DeltaStorageHandler
+
+        self._table, self._schema = table, pa.schema(_importable(table.schema().to_arrow()))
+        self._actions = pa.table(table.get_add_actions(flatten=True))
+        self._paths = [unquote(path) for path in self._actions["path"].to_pylist()]
+        sizes = dict(zip(self._paths, self._actions["size_bytes"].to_pylist(), strict=True))
+        self._store = DeltaStorageHandler.from_table(table._table, table._storage_options, sizes)
+
+    def has_other_case(self) -> bool:
+        def names_in(path: str) -> list[str]:
+            with self._store.open_input_file(path) as stream:
+                return list(read_footer(stream, "us")[1].names)
+
+        pool = ThreadPoolExecutor(_FOOTERS_AT_ONCE)
+        try:
+            others = set().union(*pool.map(names_in, self._paths)).difference(self._schema.names)
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)
+        return not set(map(str.lower, others)).isdisjoint(map(str.lower, self._schema.names))
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        vectors, root = pa.table(self._table.deletion_vectors()), unquote(self._table.table_uri).rstrip("/")
+        uris = map(unquote, vectors["filepath"].to_pylist())
+        masks = dict(zip(uris, (own.values for own in vectors["selection_vector"]), strict=True))
+        if strays := masks.keys() - {f"{root}/{path}" for path in self._paths}:
+            raise ValueError(f"it has deleted rows of {min(strays)}, which is none of its files")
+        for number, path in enumerate(self._paths):
+            with self._store.open_input_file(path) as stream:
+                start, mask = 0, masks.get(f"{root}/{path}")
+                for batch in pq.ParquetFile(stream, coerce_int96_timestamp_unit="us").iter_batches(
+                    use_threads=False
+                ):
+                    columns = [self._column(batch, field, number) for field in self._schema]
+                    rows = pa.record_batch(columns, self._schema.names)
+                    if mask is not None:  # It may end after the last deleted row.
+                        own = mask[start : start + len(batch)]
+                        rows = rows.filter(pa.concat_arrays([own, pa.repeat(True, len(batch) - len(own))]))
+                    start += len(batch)
+                    yield rows
+
+    def _column(self, batch: pa.RecordBatch, field: pa.Field, file: int) -> pa.Array:
+        if field.name in self._table.metadata().partition_columns:
+            return pa.repeat(self._actions[f"partition.{field.name}"][file], len(batch)).cast(field.type)
+        names = [name for name in batch.schema.names if name.lower() == field.name.lower()]
+        if len(names) > 1 and field.name not in names:
+            raise ValueError(f"{self._paths[file]} has both of the columns {names[0]} and {names[1]}")
+        if not names:
+            return pa.nulls(len(batch), field.type)
+        column = batch[field.name if field.name in names else names[0]]
+        if pa.types.is_timestamp(field.type):
+            return column.cast(field.type, safe=False)
+        return column if pa.types.is_nested(field.type) else column.cast(field.type)
