@@ -21,7 +21,13 @@ def by_day_and_hour(rates, seed):
 def test_a_line_that_is_shut_all_week_is_no_holiday_by_station_and_hour(cluster, tmp_path):
     rates = np.outer(np.where(np.arange(40) < 12, 7.0, 3.0), np.ones(168))
     by_day_and_hour(rates, 1).to_parquet(tmp_path / "earlier.parquet")
-    result = fit(tmp_path / "earlier.parquet", 1, modes=["station", "weekday", "hour"], cluster=cluster)
+    result = fit(
+        tmp_path / "earlier.parquet",
+        1,
+        modes=["station", "weekday", "hour"],
+        cluster=cluster,
+        week_starts="monday",
+    )
     rates[:12] = 0
     assert stations(anomalies(result, by_day_and_hour(rates, 0), ["station", "hour"])) == set(STATIONS[:12])
 
@@ -32,7 +38,7 @@ def commuting(cluster, tmp_path_factory):
     rates = np.full((40, 168), 30.0)
     rates[3, (HOURS >= 120) & (HOURS % 24 < 12)] = 0.1
     week(rates, 1).to_pandas().to_parquet(path := tmp_path_factory.mktemp("closures") / "earlier.parquet")
-    return fit(path, 2, modes=HOURLY, value="count", cluster=cluster), rates
+    return fit(path, 2, modes=HOURLY, value="count", cluster=cluster, week_starts="monday"), rates
 
 
 @pytest.mark.parametrize("is_shut", [False, True])
@@ -49,7 +55,9 @@ def test_a_closure_across_midnight_is_scored_as_a_whole(cluster, tmp_path, by):
     """The counts have no noise."""
     rows = pd.MultiIndex.from_product([STATIONS, HOURS], names=HOURLY).to_frame(index=False).assign(count=8)
     rows.to_parquet(tmp_path / "earlier.parquet")
-    result = fit(tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster)
+    result = fit(
+        tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster, week_starts="monday"
+    )
     is_shut = (rows["station"] == "S7") & rows["hour-of-week"].between(46, 49)
     found = anomalies(result, rows[~is_shut], by)
     assert stations(found) == {"S7"}

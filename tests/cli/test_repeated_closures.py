@@ -101,7 +101,9 @@ def test_so_are_all_of_a_line_that_has_most_of_those_hours(cluster, tmp_path):
     rates = np.tile(np.where(IS_MORNING, 0.6, 3.0), (len(STATIONS), 1))
     rates[:12, IS_MORNING] = 5
     week(rates, 1).to_pandas().to_parquet(tmp_path / "earlier.parquet")
-    result = fit(tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster)
+    result = fit(
+        tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster, week_starts="monday"
+    )
     rates[:12, IS_MORNING] = 0
     assert stations(anomalies(result, week(rates, 0), HOURLY)) == set(STATIONS[:12])
 
@@ -130,7 +132,9 @@ def parties(seed):
 @pytest.mark.parametrize("is_shut", [False, True])
 def test_parties_that_stay_at_home_are_no_closure(cluster, tmp_path, is_shut):
     parties(0).to_parquet(tmp_path / "earlier.parquet")
-    result = fit(tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster)
+    result = fit(
+        tmp_path / "earlier.parquet", 1, modes=HOURLY, value="count", cluster=cluster, week_starts="monday"
+    )
     for rows in map(parties, range(1, 5)):
         is_lost = is_shut & (rows["station"] == "S7") & (rows["hour-of-week"] % 24 < 12)
         with warnings.catch_warnings(action="ignore"):

@@ -215,7 +215,7 @@ def test_missing_days_are_named_where_their_rows_are_far_from_zero(cluster, tmp_
     rows = taps(days=4, scale=0.2)
     rows["hour"] = 24 * rows["time"].dt.day_of_week + rows["time"].dt.hour
     options = {"modes": ["card", "station", "hour"], "shape": [0, 0, 168], "loss": loss, "time_limit": 3}
-    result = fit(rows, 2, cluster=cluster, **options)
+    result = fit(rows, 2, cluster=cluster, week_starts="monday", **options)
     assert "nothing on Friday, Saturday, Sunday." in text_of(result)
     assert result.strip(tmp_path / "stripped", omit=["hour"], all_components=True).summary.unused_labels == {}
 

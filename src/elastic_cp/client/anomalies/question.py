@@ -62,12 +62,12 @@ class Question:
 def question(result: ResultFolder, by: Sequence[str]) -> Question:
     """`weekday` can be had from the hours of the week, and from dates.
 
-    A mode of other dates than the rows' own tells the days only if `weekday` is asked for, and no other can.
+    A mode of other dates than the rows' own tells the days only if they are asked for, and no other can.
     """
     own_modes = [mode for mode in result.modes if not has_other_dates(result, mode)]
     days = mode_of_days(result, own_modes)
-    if not days and WEEKDAY in by and WEEKDAY not in result.modes:
-        days = mode_of_days(result)
+    if not days:
+        days = mode_of_days(result, None if WEEKDAY in by and WEEKDAY not in result.modes else by)
     behind = [days if name == WEEKDAY and name not in result.modes and days else name for name in by]
     if not behind or len(set(behind)) < len(behind):
         raise InputError(f"--by takes one or more different modes, of {', '.join(result.exported_modes)}")

@@ -44,7 +44,7 @@ def mode_to_assign(result: ResultFolder) -> str:
 
 
 def _is_time(result: ResultFolder, mode: str) -> bool:
-    return bool(result.summary.made_from(mode)[1] or time_of(result, mode))
+    return bool(result.summary.made_from(mode)[1] or time_of(result, mode) or is_among(mode, "hour weekday"))
 
 
 def makers_of(result: ResultFolder) -> list[str]:

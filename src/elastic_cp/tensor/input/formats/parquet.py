@@ -1,7 +1,6 @@
 """Parquet files. A piece is a run of row groups."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from datetime import date
 from functools import cached_property, partial
 
@@ -11,7 +10,7 @@ import pyarrow.parquet as pq
 
 from elastic_cp import objects
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import is_text, plain_text
+from elastic_cp.tensor.arrays import is_bytes, is_text, plain_text
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import damage, parquet_deltas
 from elastic_cp.tensor.input.formats.lines import open_stored
@@ -238,7 +237,11 @@ class ParquetTable(Table):
             column = pa.DictionaryArray.from_arrays(
                 column.indices, column.dictionary, ordered=column.type.ordered
             )
-        return self._meanings[stored].convert(column) if stored in self._meanings else plain_text(column)
+        if stored in self._meanings:
+            return self._meanings[stored].convert(column)
+        if isinstance(column, pa.ExtensionArray):  # It is no label, but rows are compared by it.
+            column = column.storage.cast(pa.binary()) if is_bytes(column.storage.type) else column.storage
+        return plain_text(column)
 
     def _described(self, groups: range, names: Sequence[str]) -> dict[str, Described]:
         """Without the columns that are nested, and empty if the footer is damaged there."""
@@ -266,9 +269,12 @@ def read_footer(stream: pa.NativeFile, int96_unit: str | None) -> tuple[pq.FileM
 
     Parquet's own types are used then. Such a column is among the fixed bytes, so none of those can be fitted.
     """
-    with suppress(pa.ArrowNotImplementedError):
+    try:
         file = pq.ParquetFile(stream, coerce_int96_timestamp_unit=int96_unit)
         return file.metadata, file.schema_arrow
+    except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
+        if isinstance(error, pa.ArrowInvalid) and "storage type" not in str(error):  # That of an extension.
+            raise
     length = 8 + int.from_bytes(stream.read_at(4, stream.size() - 8), "little")
     footer = stream.read_at(length, stream.size() - length).replace(b"ARROW:schema", b"ARROW:unused")
     file = pq.ParquetFile(pa.BufferReader(footer), coerce_int96_timestamp_unit=int96_unit)
