@@ -18,6 +18,7 @@ from elastic_cp.tensor.days.calendar import TIME_PARTS, DayHours, date_of, joine
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import Unknown
+from elastic_cp.tensor.input.zones import ZoneRules
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.spellings import fractions_in
 
@@ -27,7 +28,7 @@ Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
 
 MOST_MODES = 8
-READER_EDITION = 7
+READER_EDITION = 8
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
 """What R, spreadsheets, pandas and databases write for a missing cell."""
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
@@ -108,6 +109,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     shape: tuple[int, ...] | None = None
     """A size for each mode. 0 leaves that mode to its labels."""
     timezone: str | None = None
+    zone_rules: ZoneRules | None = None
+    """The client's, while a job runs. Neither a dataset nor a result keeps them."""
     drop_incomplete: bool = False
     date_order: DateOrder | None = None
     """How to read 01/02/2024, where the files do not show it."""
@@ -119,6 +122,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Replaces MISSING."""
     exact_labels: bool = False
     strip_zeros: bool = False
+    as_text: tuple[str, ...] | None = None
+    """Columns whose integers are read as text, so that a dataset can take any label in them later."""
     key: tuple[str, ...] | None = None
     """The columns that identify a row."""
     order: str | None = None
@@ -155,6 +160,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """Of a dataset: what erasures took out of its filters, as `unlisting.py` keeps it."""
     day_starts: str | None = None
     """Like `04:00`. An earlier time of day counts for the date before."""
+    week_starts: str | None = None
+    """Like `sunday` or `sunday=1`: how numbered days and hours of the week count. It changes no label."""
     unknown: Unknown | None = None
     """Cells and times that were not observed."""
     keeps_times: bool = False
@@ -214,6 +221,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def labels_as_written(self) -> bool:
         return self.exact_labels or self.first_edition
+
+    @property
+    def trims_zero_bytes(self) -> bool:
+        """An earlier release's dataset has them in its labels and keys."""
+        return self.spelling_edition >= 8
 
     @property
     def may_drop_rows(self) -> bool:
@@ -406,10 +418,6 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The columns of dates that are no modes, where a period must be held against them."""
     same_dates: tuple[str, ...] = ()
     """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
-    near_dates: str | None = None
-    """Likewise, where no mode tells a row's date: the first that has that date in most rows."""
-    far_dates: tuple[str, ...] = ()
-    """Likewise the modes that have it in at most half of the rows, as days of issue do."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
@@ -429,11 +437,6 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         """The first mode whose column tells a row's date."""
         dated = (mode for mode in self.modes if mode.time_part and not mode.undated)
         return next((mode for mode in dated if self.dated_by in (None, mode.name)), None)
-
-    @property
-    def period_mode(self) -> Mode | None:
-        """The mode whose times lie in the tensor's period."""
-        return self.mode_called(self.near_dates) if self.near_dates else self.dated_mode
 
 
 class Numerals(msgspec.Struct, frozen=True, array_like=True):

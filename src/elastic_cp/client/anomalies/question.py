@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import has_other_dates, mode_of_days, time_of
+from elastic_cp.client.results.modes import has_other_dates, mode_of_days, numbering_of, time_of
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK
 from elastic_cp.tensor.margins import MOST_CELLS, Clock, check_size
@@ -62,12 +62,12 @@ class Question:
 def question(result: ResultFolder, by: Sequence[str]) -> Question:
     """`weekday` can be had from the hours of the week, and from dates.
 
-    A mode of other dates than the rows' own tells the days only if `weekday` is asked for, and no other can.
+    A mode of other dates than the rows' own tells the days only if they are asked for, and no other can.
     """
     own_modes = [mode for mode in result.modes if not has_other_dates(result, mode)]
     days = mode_of_days(result, own_modes)
-    if not days and WEEKDAY in by and WEEKDAY not in result.modes:
-        days = mode_of_days(result)
+    if not days:
+        days = mode_of_days(result, None if WEEKDAY in by and WEEKDAY not in result.modes else by)
     behind = [days if name == WEEKDAY and name not in result.modes and days else name for name in by]
     if not behind or len(set(behind)) < len(behind):
         raise InputError(f"--by takes one or more different modes, of {', '.join(result.exported_modes)}")
@@ -101,7 +101,9 @@ def question(result: ResultFolder, by: Sequence[str]) -> Question:
     has_hours = kind == "hour-of-week" or (hours is not None and hours not in modes)
     if has_hours and modes and 4 * HOURS_A_WEEK * math.prod(sizes) <= MOST_CELLS:
         slots = HOURS_A_WEEK
-    clock = Clock(tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots)
+    clock = Clock(
+        tuple(modes), days, kind, None if kind == "hour-of-week" else hours, slots, numbering_of(result, days)
+    )
     return Question(list(by), modes, time, clock, is_by_hour, hour)
 
 

@@ -221,7 +221,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         copies_on_one_host=record.one_host,
         options={
             **msgspec.to_builtins(spec.settings),
-            **msgspec.to_builtins(reading),
+            **msgspec.to_builtins(msgspec.structs.replace(reading, zone_rules=None)),
             "rank": manifest.rank,
             "grid": spec.grid,
             "partition": spec.partition,
@@ -237,8 +237,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         inputs=[] if layout.dataset else msgspec.convert(files, list[Fingerprint], from_attributes=True),
         dataset=msgspec.convert(layout.dataset, DatasetVersion | None, from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
-        dated_by=dated.name if (dated := layout.schema.period_mode) else None,
-        of_other_dates=list(layout.schema.far_dates),
+        dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
         on_service_days=[mode.name for mode in layout.schema.modes if mode.has_service_days],
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
         has_partial_days=bool(layout.partial_days),
