@@ -67,14 +67,16 @@ def test_a_rarely_observed_station_reaches_its_level_under_a_ridge(cluster):
     assert expected(later, ["station"])["expected"][0].as_py() == pytest.approx(6000, rel=0.15)
 
 
-@still("with a small threshold the estimate is nearly a median, which thinning moves")
-def test_huber_fills_in_thinned_counts_to_the_level_of_the_others(cluster):
-    rates = np.full((400, 6, 8), 1.5)
-    rates[:, 0] /= 8
-    counts, listed = np.random.default_rng(0).poisson(rates), [{"mode2": 0, "weight": 1 / 8}]
-    result = fit(counts, 1, cluster=cluster, loss="huber:0.25", unknown=listed)
-    thinned, *others = expected(result, ["mode2"])["expected"].to_pylist()
-    assert thinned == pytest.approx(np.mean(others), rel=0.15)
+@pytest.mark.parametrize("shape", [(400, 6, 8), (12, 400, 8)], ids=["a short mode", "the longest"])
+def test_huber_gives_no_level_for_a_label_that_is_under_half_observed(cluster, shape):
+    rates, weights = np.full(shape, 1.5), [1 / 8, 0.45, 0.75]
+    rates[:, :3] *= np.array(weights)[:, None]
+    listed = [{"mode2": label, "weight": weight} for label, weight in enumerate(weights)]
+    result = fit(
+        np.random.default_rng(0).poisson(rates), 1, cluster=cluster, loss="huber:0.25", unknown=listed
+    )
+    levels = expected(result, ["mode2"])["expected"].to_pylist()
+    assert levels[:2] == [None, None] and None not in levels[2:]
 
 
 def test_negative_values_are_laid_beside_a_result_by_the_nodes_too(cluster):

@@ -34,11 +34,6 @@ def test_a_day_on_which_only_the_chosen_stations_had_no_rows_is_an_anomaly(clust
     assert not any(each.observed for each in found)
 
 
-SPLIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/a-rarely-observed-row-stays-low.md"
-)
-
-
 @pytest.mark.parametrize(
     "how",
     [{"ridge": 1e-6}, {"grid": [1, 1, 2, 1]}, {"grid": [1, 2, 1, 1]}],
@@ -56,15 +51,19 @@ def test_a_station_that_was_observed_for_a_fiftieth_reaches_its_level(cluster, h
     assert level == pytest.approx(50 * (taps.station == "Stop 00").sum(), rel=0.1)
 
 
-@SPLIT
-def test_a_station_that_was_observed_for_a_morning_reaches_its_level_on_a_split_grid(cluster):
+@pytest.mark.parametrize("grid", [None, [1, 2, 2, 1]])
+def test_a_station_that_was_observed_for_a_morning_reaches_its_level_unless_the_fit_is_stopped(cluster, grid):
     before, outage = (
         week(0).query("station != 'Stop 00' or index % 2 == 0"),
         Outage("Stop 00", at(7, 8), at(14)),
     )
-    earlier, how = fit(before, 3, cluster=cluster, modes=MODES), {"grid": [1, 2, 2, 1], "cluster": cluster}
+    earlier, how = fit(before, 3, cluster=cluster, modes=MODES), {"grid": grid, "cluster": cluster}
     later = fit(outage.taken_from(week(1)), warm_start=earlier, unknown=outage.listed, **how)
-    assert expected(later, ["station"])["expected"][0].as_py() == pytest.approx(6100, rel=0.05)
+    if grid:
+        assert not later.converged and any("omit --grid" in event.text for event in later.summary.events)
+    else:
+        level = expected(later, ["station"])["expected"][0].as_py()
+        assert later.converged and level == pytest.approx(6100, rel=0.05)
 
 
 def test_a_new_fare_of_six_cards_is_put_on_those_cards(cluster):

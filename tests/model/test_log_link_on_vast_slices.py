@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
+from tests.model.planted import partitioned, planted
 
 
 def assert_holds_its_course(grid, seeds):
@@ -36,7 +38,7 @@ def test_nor_in_three_modes_where_any_center_may_be_saved():
         assert job.fit() > -100
 
 
-@pytest.mark.filterwarnings("ignore:overflow")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block sees the merged rows' peaks in time")
-def test_nor_on_a_grid_that_splits_the_slices():
-    assert_holds_its_course((2, 2, 1, 1), range(3, 33))
+@pytest.mark.parametrize(("grid", "verdict"), [((4, 1, 1), Verdict.CONVERGED), ((2, 2, 1), Verdict.STOPPED)])
+def test_on_a_grid_that_splits_the_slices_it_is_never_said_to_have_converged(grid, verdict):
+    tensor = partitioned(planted("poisson-log", (60, 12, 8), 2)[1], grid)
+    assert Job(tensor, Settings(rank=2, loss="poisson-log"), entry_s=1e-5).run(1000).verdict is verdict

@@ -71,6 +71,8 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     """The modes of `settings.fix`. Every block has them whole, and the slice mode is not among them."""
     threads: int = 1
     """For each block, and for each searcher."""
+    is_masked: bool = False
+    """Whether some cells have a weight below 1."""
 
     @property
     def blocks(self) -> int:

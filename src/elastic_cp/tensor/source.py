@@ -399,6 +399,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """Likewise, where no mode tells a row's date: the first that has that date in most rows."""
     far_dates: tuple[str, ...] = ()
     """Likewise the modes that have it in at most half of the rows, as days of issue do."""
+    darkens_whole_days: bool | None = None
+    """Whether an outage does. None: that follows from these modes. A sum over some of them has the fit's."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
@@ -461,6 +463,8 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Those by which the period would have other rows."""
     rows_on_their_date: tuple[int, ...] = ()
     """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
+    rows_near_their_date: tuple[int, ...] = ()
+    """Likewise, those that have a date within a week of it."""
     day_hours: DayHours = ()
     """Those of the kept rows, by a dated column that is no mode."""
     incomplete: dict[int, float] = {}

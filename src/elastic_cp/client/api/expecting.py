@@ -25,6 +25,7 @@ from elastic_cp.client.results.old_closed_dates import doubtful_dates, is_cut_el
 from elastic_cp.client.results.strays import doubts_of_filling, without_strays
 from elastic_cp.client.results.sums import MOST_SORTED, Scales, summed
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
+from elastic_cp.client.results.thinned import with_thinned
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.errors import InputError
@@ -75,7 +76,10 @@ def expected(
     names = [result.summary.names.called(name) or name.strip() for name in names]
     axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
     modes, observed = [axis.mode for axis in axes], None
-    doubts, weekdays = doubts_of_filling(result), _whole_weekdays(result, names) if per_week else []
+    doubts, weekdays = (
+        with_thinned(result, doubts_of_filling(result)),
+        _whole_weekdays(result, names) if per_week else [],
+    )
     if lacking := gaps(result, doubts, weekdays):
         note = f"{result.location} observed too little of {', '.join(lacking)} to tell what is expected there"
         warnings.warn(

@@ -335,7 +335,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """How another week's input is read: as this one's was, but for its dates."""
         options = msgspec.convert(self.options, InputOptions)
         options = replace(options, value=self.value, since=None, until=None, closed=None)
-        options = replace(options, unknown=options.unknown and options.unknown.for_other_input())
+        dataset = self.dataset.name if self.dataset else None
+        options = replace(options, unknown=options.unknown and options.unknown.for_other_input(dataset))
         said = {name: bool(self.options.get(name)) for name in ("multiline", "trust_quotes")}
         options = replace(options, **said)
         options = replace(options, where=tuple(replace(own, is_inherited=True) for own in options.where))

@@ -87,6 +87,10 @@ MOST_ESTIMATES = 3
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
+SPLIT = (
+    "--grid splits the longest mode's slices among blocks, so the fit may rest short of its optimum with "
+    "--unknown or a log link; omit --grid"
+)
 OVERFLOWED = "the model's rates overflowed, and training could not bring them back"
 
 
@@ -148,12 +152,14 @@ class Controller:
         """The passes that may still be estimated from the first."""
         self._estimated = 0
         """The latest passes in a row that were."""
-        self._doubt: str | None = None
+        is_split = (problem.is_masked or self._loss.log_link) and not problem.has_private_slices
+        self._doubt = SPLIT if is_split else None
         self._stopping = self._is_precise = False
         self._limit_s = self._deadline = math.inf
         self._refit_s = 0.0
         """Kept back for the last refit: half of what the first took, since its early rounds gain the most."""
         self._status: dict[str, float] = {}
+        self._memory.converged &= not is_split
         if self.stage is Stage.START and not _starting_steps(problem):
             self._memory.stage = Stage.TRAIN
         self.plan = self._next_plan(first=True)

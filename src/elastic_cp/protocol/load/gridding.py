@@ -7,6 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Member
@@ -179,7 +180,10 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     places = sum(nodes // threads for nodes in by_host)
     blocks = block_count(view.writer.record, places, rows)
     masked = masked_modes(inputs.schema, spec.options)
-    grid = choose_grid(merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads, masked)
+    log_link = loss_named(spec.settings.loss).log_link
+    grid = choose_grid(
+        merged, rows, inputs.schema, blocks, spec.grid, spec.partition, threads, masked, log_link=log_link
+    )
     # Other grids need a number with many factors.
     if spec.grid is None and len(by_host) > 1 and grid.counts[grid.slice_mode] == blocks:
         blocks = min(blocks, places - places // NODES_A_SPARE)

@@ -19,8 +19,9 @@ from elastic_cp.protocol.load.messages import Unobserved
 from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.days.two_columns import require_placed
-from elastic_cp.tensor.input.unknown.declared import note_on_dark_rows
+from elastic_cp.tensor.input.unknown.declared import WHOLE_DAYS, note_on_dark_rows
 from elastic_cp.tensor.input.unknown.folding import Folded, Folding, require_few
+from elastic_cp.tensor.input.unknown.matching import matched
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
@@ -59,8 +60,10 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
     if options.reader_edition >= 7:
         folding.require_one_time()
     if options.dated_by and folding.is_timed and folding.modes:
-        require_placed(tensor.schema, seen, options.dated_by, are_whole_days=folding.has_whole_days)
+        require_placed(tensor.schema, seen, options.dated_by, are_whole_days=folding.lists_whole_days)
     notes = [f"--unknown: {note}" for note in folding.rows.notes]
+    if folding.rows.is_widened and folding.modes:
+        notes.append(f"--unknown: {WHOLE_DAYS}")
     if seen.dark_rows:
         notes.append(note_on_dark_rows(seen.dark_rows))
     if only_given:
@@ -88,6 +91,13 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
         return _masked(tensor, mask, plain._replace(named_days=found.named_days, notes=said))
 
     return await _with_open_parts(view, tensor, await compute(fold))
+
+
+def require_rows_left(schema: Schema, options: InputOptions, seen: Seen) -> None:
+    """Of a tensor without entries."""
+    if seen.dark_rows:
+        why = WHOLE_DAYS if matched(schema, options).is_widened else "correct its times or labels"
+        raise InputError(f"--unknown declares all of the input's {seen.dark_rows:,} rows dark; {why}")
 
 
 def _masked(tensor: Loaded, mask: Mask, rest: Masking) -> Masking:

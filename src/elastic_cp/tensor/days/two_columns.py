@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, DayHours
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, DAYS_A_WEEK, PARTS_OF_A_DAY, DayHours
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.dating import other_times
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
@@ -23,7 +23,10 @@ def compared_times(schema: Schema, options: InputOptions) -> list[Mode]:
 def dates_seen(schema: Schema, seconds: Sequence[Array]) -> Seen:
     """From some kept rows' times: in the dated column, and then in each of the `compared_times`."""
     days = [own // DAY_S for own in seconds]
-    seen = Seen(rows_on_their_date=tuple(int(np.count_nonzero(own == days[0])) for own in days))
+    on, near = (
+        tuple(int(np.count_nonzero(abs(own - days[0]) <= most)) for own in days) for most in (0, DAYS_A_WEEK)
+    )
+    seen = Seen(rows_on_their_date=on, rows_near_their_date=near)
     return seen if schema.dated_mode else replace(seen, day_hours=hours_of_rows(seconds[0]))
 
 
@@ -71,19 +74,19 @@ def with_same_dates(schema: Schema, seen: Seen) -> Schema:
 def require_placed(schema: Schema, seen: Seen, dated_by: str, *, are_whole_days: bool) -> None:
     """Refuses a mode that follows the rows' dates, but not closely enough to be given their outages."""
     rows, *counts = seen.rows_on_their_date or (0,)
-    for mode, count in zip(other_times(schema), counts, strict=False):
+    for mode, count, near in zip(other_times(schema), counts, seen.rows_near_their_date[1:], strict=False):
         if count > rows / 2 and mode.time_part in CLOCK_PARTS and not are_whole_days:
             raise InputError(
                 f"--unknown has times of day, and goes by {dated_by!r} while the hours are those of "
                 f"{mode.source!r}. If {dated_by!r} has times, fit {dated_by}:{mode.time_part} in its place; "
                 f"if not, give the fit --dated-by {mode.source}"
             )
-        if rows / 2 < count < rows and mode.time_part not in PARTS_OF_A_DAY:
+        if near > rows / 2 and count < rows and mode.time_part not in PARTS_OF_A_DAY:
             parts = f"{dated_by}:{mode.time_part}"
             if mode.time_part in CLOCK_PARTS:
                 parts = f"{dated_by}:weekday,{mode.source}:hour"
             raise InputError(
-                f"--unknown goes by {dated_by!r}, and {mode.source!r} has the same date in all but "
+                f"--unknown goes by {dated_by!r}, and {mode.source!r} follows it, but has another date in "
                 f"{rows - count:,} of {rows:,} rows, so the outages cannot be put on its days. Fit "
                 f"{parts} in its place, or say --day-starts if one has service days"
             )

@@ -30,6 +30,7 @@ from elastic_cp.tensor.input.reading import (
     Piece,
     read_schemas,
 )
+from elastic_cp.tensor.input.unknown.matching import masked_modes
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.labelling.pairs import refuse_pairs
 from elastic_cp.tensor.layout import needs
@@ -311,7 +312,10 @@ class Census:
         rows = max(self.rows, sum(file.rows for file in files))
         rank, shape = settings.rank, [mode.size for mode in modes]
         threads = threads_for(shape, rows, [nodes], settings)
-        grid = choose_grid(seen, rows, self._schema, nodes // threads, None, "hash", threads)
+        masked, log_link = masked_modes(self._schema, self._options), loss_named(settings.loss).log_link
+        grid = choose_grid(
+            seen, rows, self._schema, nodes // threads, None, "hash", threads, masked, log_link=log_link
+        )
         memory = needs.block_memory(
             needs.average_extent(seen, shape, rows, grid, self._schema.key), grid, settings
         )

@@ -182,16 +182,21 @@ def choose_grid(
     partition: Literal["hash", "ranges"],
     threads: int = 1,
     masked: Collection[int] = (),
+    *,
+    log_link: bool = False,
 ) -> Grid:
     """The wanted grid, or the one with `blocks` blocks that exchanges the fewest rows and overloads none.
 
-    `masked` are the modes along which the cells' weights may differ.
+    `masked` are the modes along which the cells' weights may differ. With any, or under a `log_link`, only a
+    grid that keeps the slices whole is fitted rightly, so that is chosen however uneven its blocks are.
     """
     sizes = estimate_sizes(survey, total_rows)
     worth = WHOLE_SLICES_WORTH if max(sizes) <= FEW_SLICES else 1
     worths = [size if mode in masked else size * worth for mode, size in enumerate(sizes)]
     slice_mode = worths.index(max(worths))
-    if wanted is None:
+    if wanted is None and (masked or log_link):
+        counts = tuple(blocks if mode == slice_mode else 1 for mode in range(len(sizes)))
+    elif wanted is None:
         counts = _cheapest_counts(sizes, heaviest_shares(survey, total_rows), total_rows, blocks, slice_mode)
     else:
         _check_wanted(wanted, schema, max(MOST_WANTED_BLOCKS, blocks))

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
@@ -22,6 +23,10 @@ SAID, UNSURE = 1, 2
 MOST_BYTES = 7_000_000
 """A job's lists are one value of the ledger. An outage takes 1 to 8."""
 DARK_ROWS = "of the input's rows lie inside ranges that it declares dark, and were left out"
+WHOLE_DAYS = (
+    "without a mode of hours, an outage covers the whole of each day that it touches; "
+    "to keep the other hours, fit a mode such as time:hour-of-week"
+)
 
 
 class Rows(NamedTuple):
@@ -94,17 +99,30 @@ class Unknown(msgspec.Struct, frozen=True):
         some = Unknown.of(self.rows().chosen(np.flatnonzero(is_kept)))
         return msgspec.structs.replace(self, count=some.count, packed=some.packed)
 
-    def for_other_input(self) -> "Unknown | None":
-        """The rows that name their time, which hold for any input of the same source."""
-        if self.packed is None or not (is_timed := (abs(self.rows().times) < FOREVER).any(axis=0)).any():
+    def for_other_input(self, dataset: str | None = None) -> "Unknown | None":
+        """The rows that name their time, which hold for any input of the same source.
+
+        Those that it had from the list of that `dataset` are left out: only the dataset learns their end.
+        """
+        if self.packed is None:
             return None
-        return msgspec.structs.replace(self.only(np.asarray(is_timed)), is_inherited=True, is_handed_on=True)
+        rows = self.rows()
+        is_kept = (abs(rows.times) < FOREVER).any(axis=0) & (
+            dataset is None or rows.origins != origin_of(dataset)
+        )
+        if not is_kept.any():
+            return None
+        return msgspec.structs.replace(self.only(np.asarray(is_kept)), is_inherited=True, is_handed_on=True)
 
     def after_a_dataset(self) -> "Unknown":
         """As the result of a dataset hands it on. Before format 4 those noted no origins."""
         if (rows := self.rows()).origins.any():
             return self
         return msgspec.structs.replace(self, packed=Unknown.of(rows.from_origin(UNSURE)).packed)
+
+
+def origin_of(dataset: str) -> int:
+    return xxhash.xxh3_64_intdigest(dataset.encode()) >> 1
 
 
 @functools.lru_cache(maxsize=2)

@@ -93,9 +93,14 @@ class Folding:
         """Whether no range begins or ends within a day."""
         return not (self.is_timed and ((self.rows.times - self.period[0]) % DAY_S).any())
 
+    @property
+    def lists_whole_days(self) -> bool:
+        """The same, as the ranges were written."""
+        return self.has_whole_days and not self.rows.is_widened
+
     def require_one_time(self) -> None:
         if self.is_timed and self.modes:
-            two_columns.require_one_time(self._schema, are_whole_days=self.has_whole_days)
+            two_columns.require_one_time(self._schema, are_whole_days=self.lists_whole_days)
 
     @property
     def names(self) -> str:

@@ -5,7 +5,7 @@ Rules:
   on it holds. So an outage that was still going on gets its end, and a weight of 1 takes one back.
 - A column that the files have and the dataset does not store may hold labels or remarks. It holds a remark in
   the only later word on an outage that is still open, or that was listed without that column.
-- A job's list notes each row's origin. What a result had from a dataset, it does not hand back to it. What it
+- A job's list notes each row's origin. What a result had from a dataset, it never hands on. What it
   had from a command holds until the dataset says something new of that outage.
 - A drop prunes the dataset's word. A result's outage that it may have ended is then refused.
 - A release's result notes no origins. Then an open outage is the older word, and two ends must agree.
@@ -16,7 +16,6 @@ import zlib
 from datetime import date
 
 import numpy as np
-import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
@@ -24,7 +23,16 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.days.calendar import TIME_PARTS, date_of, day_of
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
-from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, SAID, UNSURE, WHOLE, Rows, Unknown
+from elastic_cp.tensor.input.unknown.declared import (
+    FOREVER,
+    NO_COLUMN,
+    SAID,
+    UNSURE,
+    WHOLE,
+    Rows,
+    Unknown,
+    origin_of,
+)
 from elastic_cp.tensor.input.unknown.matching import local_times, spelled
 from elastic_cp.tensor.labelling.labels import row_hashes
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
@@ -64,12 +72,15 @@ def of_job(
 ) -> Unknown | None:
     """`stored` is of the dataset with that name, whose days before the first are dropped."""
     if given is None:
-        return stored and Unknown.of(stored.rows().from_origin(_origin_of(name)), is_inherited=True)
-    own = (beside_dataset(name, given, first_day) if stored else given).rows()
+        return stored and Unknown.of(stored.rows().from_origin(origin_of(name)), is_inherited=True)
+    if stored is None and given.is_handed_on:
+        _refuse_unsure(name, given.rows())
+    own = beside_dataset(name, given, first_day).rows()
     own = own.from_origin(np.where(own.origins == 0, SAID, own.origins))
     if stored is None:
-        return replace(given, packed=Unknown.of(own).packed, written_by=())
-    rows = _stacked(stored.rows().from_origin(_origin_of(name)), own)
+        kept = Unknown.of(own)
+        return replace(given, count=kept.count, packed=kept.packed, written_by=()) if kept.count else None
+    rows = _stacked(stored.rows().from_origin(origin_of(name)), own)
     is_given = np.arange(len(rows.weights)) >= stored.count
     rows = _without_remarks(rows, is_given != given.is_handed_on, columns, options)
     outages = _outages(rows, columns, options)
@@ -95,8 +106,8 @@ def of_job(
                 f"{_began(start)}, and that result's release did not record which word is newer; give this "
                 "command --unknown with the right one, and with any other outage that only a fit declared"
             )
-        kept = np.flatnonzero(~(is_unsure & ~ends_it & (ends <= (first_day - 1) * DAY_S)))
-        return _settled(rows.chosen(kept), outages[kept], (is_given == np.isin(outages, overruled))[kept])
+        left = np.flatnonzero(~(is_unsure & ~ends_it & (ends <= (first_day - 1) * DAY_S)))
+        return _settled(rows.chosen(left), outages[left], (is_given == np.isin(outages, overruled))[left])
     origins = np.where(rows.origins == SAID, words[outages], rows.origins)
     return _settled(rows.from_origin(origins), outages, is_given)
 
@@ -106,7 +117,7 @@ def beside_dataset(name: str, given: Unknown, first_day: int) -> Unknown:
     if not given.is_handed_on:
         return given
     rows = given.rows()
-    return given.only((rows.origins != _origin_of(name)) & ~may_have_ended(rows, first_day))
+    return given.only((rows.origins != origin_of(name)) & ~may_have_ended(rows, first_day))
 
 
 def may_have_ended(rows: Rows, first_day: int) -> Array:
@@ -120,6 +131,16 @@ def _are_open(rows: Rows) -> Array:
 
 def _began(start: int) -> str:
     return f"on {date_of(start // DAY_S)}" if start > -FOREVER else "before the dataset's first day"
+
+
+def _refuse_unsure(name: str, rows: Rows) -> None:
+    """Beside a dataset without a list, an open outage is a command's, or that of an earlier dataset."""
+    for start in rows.times[0][(rows.origins == UNSURE) & _are_open(rows)].tolist():
+        raise InputError(
+            f"--unknown: the earlier result has an open outage that began {_began(start)}, and dataset "
+            f"{name} has none. That result's release did not record where it was from; give this command "
+            "--unknown with that outage, and with its end if it has ended"
+        )
 
 
 def _refuse_pruned(name: str, stored: Unknown, rows: Rows, columns: Schema, options: InputOptions) -> None:
@@ -147,10 +168,6 @@ def _marks(rows: Rows, columns: Schema, options: InputOptions) -> Array:
             own = row_hashes([spelled(text_array(texts), mode, options)])
             hashes = hashes + np.append(own, np.zeros(2, own.dtype))[codes]
     return np.asarray(hashes % np.uint64(_SIEVE_BITS), np.intp)
-
-
-def _origin_of(dataset: str) -> int:
-    return xxhash.xxh3_64_intdigest(dataset.encode()) >> 1
 
 
 def _stacked(*lists: Rows) -> Rows:

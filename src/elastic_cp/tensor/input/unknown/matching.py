@@ -5,6 +5,8 @@ Rules:
 - A row that names a label of another of the input's columns is passed over: no cell tells its share.
 - Any other column holds remarks. But a row must then say enough without it, or a misspelled name would
   darken far more than was meant.
+- Without a mode of hours nothing tells how busy a part of a day is. So a day within which a range begins or
+  ends is wholly dark for that range's labels.
 """
 
 import functools
@@ -17,7 +19,7 @@ import pyarrow.compute as pc
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
-from elastic_cp.tensor.days.calendar import TIME_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
 from elastic_cp.tensor.input.columns import cells, dating, timestamps
 from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, UNNAMED, WHOLE, Rows
 from elastic_cp.tensor.labelling import left_out
@@ -37,6 +39,8 @@ class Matched(NamedTuple):
     """(2, rows), by the local clock."""
     weights: Array
     notes: list[str]
+    is_widened: bool = False
+    """Whether parts of days were made whole ones."""
 
     @property
     def is_timed(self) -> bool:
@@ -45,7 +49,7 @@ class Matched(NamedTuple):
     def chosen(self, rows: Array) -> "Matched":
         """Without the modes in which these rows name no label."""
         codes = {mode: own[rows] for mode, own in self.codes.items() if (own[rows] != WHOLE).any()}
-        return Matched(self.labels, codes, self.times[:, rows], self.weights[rows], self.notes)
+        return self._replace(codes=codes, times=self.times[:, rows], weights=self.weights[rows])
 
 
 @functools.lru_cache(maxsize=2)
@@ -92,7 +96,33 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
         )
     if remarks:
         notes.append(f"its column{'s' * (len(remarks) > 1)} {', '.join(remarks)} had no effect")
-    return Matched(labels, codes, local_times(rows, options), rows.weights, notes).chosen(is_usable)
+    found = Matched(labels, codes, local_times(rows, options), rows.weights, notes).chosen(is_usable)
+    return _widened(found, day_starts_s(schema, options)) if darkens_whole_days(schema, options) else found
+
+
+def darkens_whole_days(schema: Schema, options: InputOptions) -> bool:
+    """Readers before the eighth edition weighed every minute alike."""
+    if schema.darkens_whole_days is not None:
+        return schema.darkens_whole_days
+    sources = schema.dated_mode.sources if schema.dated_mode else ()
+    has_hours = any(mode.time_part in CLOCK_PARTS and mode.sources == sources for mode in schema.modes)
+    return options.reader_edition >= 8 and not has_hours
+
+
+def _widened(rows: Matched, start_s: int) -> Matched:
+    """A dark range grows to whole days. One with a weight keeps it for the days that it covers."""
+    into_day = (rows.times - start_s) % timestamps.DAY_S * (abs(rows.times) < FOREVER)
+    if not into_day.any():
+        return rows
+    mornings, is_dark = rows.times - into_day, rows.weights == 0
+    grown = np.array([mornings[0], mornings[1] + timestamps.DAY_S * (into_day[1] > 0)])
+    ends, cut = np.nonzero(into_day * ~is_dark)
+    days = mornings[ends, cut] + np.array([[0], [timestamps.DAY_S]])
+    return rows.chosen(np.append(np.arange(len(is_dark)), cut))._replace(
+        times=np.hstack([np.where(is_dark, grown, rows.times), days]),
+        weights=np.append(rows.weights, np.zeros(len(cut))),
+        is_widened=True,
+    )
 
 
 def places(labels: pa.Array, among: pa.Array) -> Array:
