@@ -13,6 +13,9 @@ from peer_scoring import LOG_GUARD, Model, Problem
 
 PASSES = 200
 GROUPS = 512
+LEAST_GAIN = 0.1
+"""Of the mean gain of so many slices. A few may have gained nothing on the null model, so a group is held
+against at least this."""
 LIFT = 1e-3
 """Of a row's mean, added to each of its counts at the start, since EM cannot raise an entry from zero."""
 LEAST_COUNT = 1e-30
@@ -69,7 +72,8 @@ def gains_by_group(
     """From each slice's loss under three models."""
 
     def gain(slices: np.ndarray) -> float:
-        return float((before - after)[slices].sum() / abs((null - before)[slices].sum()))
+        least = LEAST_GAIN * abs((null - before).mean()) * len(slices)
+        return float((before - after)[slices].sum() / max(abs((null - before)[slices].sum()), least))
 
     every, groups = np.arange(len(null)), min(GROUPS, len(null))
     by_activity = np.argsort(activity, kind="stable")

@@ -13,7 +13,7 @@ import math
 import subprocess
 import tempfile
 import time
-from functools import reduce
+from functools import partial, reduce
 from pathlib import Path
 
 import numpy as np
@@ -28,6 +28,7 @@ from elastic_cp.model.losses import Loss, loss_named
 from elastic_cp.model.scoring.zeros import ZERO
 from elastic_cp.model.solvers.steps import LEAST_STEP
 from elastic_cp.model.training.general import GeneralReplica
+from elastic_cp.model.training.groups import needs_confirming
 
 KINDS = {
     "gaussian": "signed",
@@ -63,7 +64,10 @@ def slice_losses(problem: Problem, loss: Loss, model: Model, link=lambda m: m) -
 
 
 def continued(problem: Problem, model: Model, momentum: float = MOMENTUM) -> Model:
-    """On one block in this process, where no rule stops the passes and the long mode keeps its rows."""
+    """On one block in this process, where no rule stops the passes and the long mode keeps its rows.
+
+    A small tensor's passes are thorough, since the noise of their own draws would pass for a group's gain.
+    """
     sizes, rank = np.abs(problem.values), len(model.weights)
     margins = [np.bincount(indices, sizes) for indices in problem.coords.T]
     starts = np.concatenate([[0], np.cumsum(np.bincount(problem.coords[:, 0]))])
@@ -77,8 +81,8 @@ def continued(problem: Problem, model: Model, momentum: float = MOMENTUM) -> Mod
     )
     replica = GeneralReplica(fitted, 0, block, margins)
     factors = [rows.astype(np.float32) for rows in (model.factors[0] * model.weights, *model.factors[1:])]
-    passes = [Plan(step=LEAST_STEP, momentum=momentum, gauge=False)] * FURTHER_PASSES
-    for plan in (*passes, Plan(step=LEAST_STEP, refit=True, gauge=False)):
+    plain = partial(Plan, step=LEAST_STEP, gauge=False, thorough=needs_confirming(fitted))
+    for plan in (*[plain(momentum=momentum)] * FURTHER_PASSES, plain(refit=True)):
         proposals, _ = replica.train(plan, factors, lambda: False)
         factors = [rows if new is None else new.rows for rows, new in zip(factors, proposals, strict=True)]
     return Model(np.ones(rank), [rows.astype(np.float64) for rows in factors])

@@ -232,16 +232,17 @@ def judged(name: str, seed: int) -> dict:
     faults = [key for key, most in limits.items() if not figures[key] <= most]
     likeness = np.abs(np.prod(list(map(cosines, drawn.truth[1:], found.factors[1:])), axis=0))
     faults += ["missed"] * bool(case.distinct and likeness.max(axis=1).min() < LEAST_LIKENESS)
-    faults += ["rollback"] if job.setbacks else ["stopped"] * (job.verdict is not Verdict.CONVERGED)
+    # A log link on split slices comes to rest too, but may not say that it has converged.
+    is_split = loss_named(settings.loss).log_link and not job.problem.has_private_slices
+    is_due = job.exchanges < case.most_exchanges or not is_split
+    is_right = is_due and job.verdict is (Verdict.STOPPED if is_split else Verdict.CONVERGED)
+    faults += ["rollback"] if job.setbacks else [job.verdict.name.lower()] * (not is_right)
     return figures | {"faults": faults}
 
 
 def _worst_group(null: np.ndarray, before: np.ndarray, after: np.ndarray, activity: np.ndarray) -> float:
-    """A 512th of so few riders may have no gain at all, so it is held against a tenth of the mean one's."""
-    count, gains = min(audit.GROUPS, len(null)), null - before
-    groups = [*np.array_split(np.arange(len(null)), count), *np.array_split(np.argsort(activity), count)]
-    least = abs(gains.sum()) / count / 10
-    return max((before - after)[each].sum() / max(abs(gains[each].sum()), least) for each in groups)
+    gains = audit.gains_by_group(null, before, after, activity)
+    return max(gains["worst_512th_by_label"], gains["worst_512th_by_activity"])
 
 
 def _model(factors: list[np.ndarray], settings: Settings) -> Model:

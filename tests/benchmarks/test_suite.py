@@ -24,12 +24,7 @@ def test_unlike_blocks_come_to_rest_at_the_optimum_and_not_beside_it(name, seed)
     assert not figures["faults"] and figures["group"] < 0.1, figures
 
 
-IS_NOISY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the draws' noise moves single slices"
-)
-
-
-@pytest.mark.parametrize(("loss", "seeds"), [pytest.param("beta", 12, marks=IS_NOISY), ("bernoulli-odds", 1)])
+@pytest.mark.parametrize(("loss", "seeds"), [("beta", 12), ("beta:1.5", 2), ("bernoulli-odds", 5)])
 def test_few_slices_with_many_patterns_are_each_at_rest(monkeypatch, loss, seeds):
     case = suite.Case(lambda rng: suite.visits(rng, loss, 300, 80), 6, (2, 1, 1), settings={"loss": loss})
     monkeypatch.setitem(suite.CASES, "many patterns", case)

@@ -69,7 +69,7 @@ def test_an_outage_is_not_spread_over_the_days_of_settlement(cluster, days_later
 @pytest.mark.parametrize("later", ["files", "a new dataset", "another dataset"])
 def test_a_datasets_open_outage_is_not_handed_on_by_its_result(cluster, tmp_path, later):
     dataset, seen = cluster.dataset(tmp_path.name), Outage("Stop 00", at(3), at(7)).taken_from(week(0))
-    dataset.add(seen, modes=list(seen), unknown=[{"station": "Stop 00", "start": str(at(3))}])
+    dataset.add(seen, modes=list(seen), unknown=[{"station": "Stop 00", "start": str(at(3)), "end": None}])
     own = Outage("Stop 01", at(8), at(9))
     earlier = fit(dataset, 3, cluster=cluster, modes=MODES, unknown=own.listed, **period(0))
     data = taps = week(1)

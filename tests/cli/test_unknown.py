@@ -105,7 +105,8 @@ def test_the_factors_are_at_full_exposure_and_the_losses_are_the_weighted_ones(
     )
     true, seen = (each.sum(axis=(0, 2)) for each in (counts_of(all_taps), x))
     assert (abs(m.sum(axis=(0, 2)) - true) < 3 * np.sqrt((true - seen) * true / seen) + 0.005 * true).all()
-    assert result.summary.converged and 0 < result.summary.fit - np.mean(result.predictive_interval) < 0.02
+    assert result.summary.converged == (grid is None)
+    assert 0 < result.summary.fit - np.mean(result.predictive_interval) < 0.02
     assert elastic_cp.verify(result, folder / "taps").disagreements == []
 
 

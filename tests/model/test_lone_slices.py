@@ -1,7 +1,6 @@
 """Slices that are solved by themselves get the rows that the fit gave them."""
 
 import numpy as np
-import pytest
 from numpy.linalg import norm
 
 from elastic_cp.model.problem import Settings
@@ -57,10 +56,8 @@ def test_an_empty_one_of_those_holds_less_than_an_event():
     assert np.exp(full([transform(0 * trips[:1]), *others])).sum() < 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/an-empty-sample-of-a-wide-matrix-holds-events.md"
-)
-def test_so_does_an_empty_one_of_a_wide_matrix():
+def test_an_empty_one_of_a_wide_matrix_holds_few_more_than_the_least_that_any_row_does():
+    """No mix of these components is constant, so none lowers all rates. The total is convex in the row."""
     random, settings = np.random.default_rng(1), Settings(rank=4, loss="poisson-log")
     sizes = 200 * random.lognormal(0, 0.7, (20, 1))
     counts = random.poisson(sizes * random.dirichlet([0.5] * 300, 3)[np.arange(20) % 3])
@@ -68,4 +65,10 @@ def test_so_does_an_empty_one_of_a_wide_matrix():
     columns, rows = job.run().factors()
     factors = [rows * norm(columns, axis=0), columns / norm(columns, axis=0)]
     empty = lone_slices.LoneSlices(settings, *entries(counts), factors, 1).rows(1, *entries(0 * counts[:1]))
-    assert np.exp(empty @ factors[1].T).sum() < 1
+    patterns, best = factors[1].astype(float), empty[0].astype(float)
+    for _ in range(200):
+        rates = np.exp(patterns @ best)
+        best -= np.linalg.solve(patterns.T * rates @ patterns, rates @ patterns) / 2
+    least, found = np.exp(patterns @ best).sum(), np.exp(empty @ patterns.T).sum()
+    assert norm(np.exp(patterns @ best) @ patterns) < 1e-6
+    assert 1 < least <= found < min(2.5 * least, 0.1 * counts.sum(axis=1).mean())

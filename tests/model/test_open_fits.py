@@ -1,10 +1,10 @@
-"""Fits and figures that are known to be wrong, or were. Each open one names its entry in journal/bugs/."""
+"""Fits that were wrong, and the limits of a loss."""
 
 import numpy as np
-import pytest
 
 from benchmarks import suite
 from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from tests.model import test_hubs_in_two_modes
 from tests.model.inprocess import Job, Partitioned
@@ -13,19 +13,14 @@ from tests.model.test_huber_sizes import readings
 from tests.model.test_open_optima import audited
 
 
-def is_open(entry):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
-
-
 def worst_group(drawn, settings, blocks):
-    """What the audit's passes gain on a 512th of a converged fit, as a part of that group's own gain."""
+    """What the audit's passes gain on a 512th of a converged fit, as a part of that group's gain."""
     verdict, losses = audited(drawn, settings, blocks)
     return max(suite.audit.gains_by_group(*losses).values()) if verdict is Verdict.CONVERGED else 0.0
 
 
-@is_open("small-groups-fail-the-audit")
 def test_no_512th_of_a_few_riders_gains_a_quarter_more():
-    """The patterns are so weak that many riders' gains are near zero. About every other seed fails."""
+    """The patterns are so weak that many riders' gains are near zero."""
     for seed in range(1, 30):
         drawn = suite.riders(np.random.default_rng(seed), 500, (30, 24), 3, 60, spread=20, mixing=1)
         assert worst_group(drawn, Settings(rank=3, seed=seed), 2) <= suite.MOST_GROUP_GAIN
@@ -38,15 +33,21 @@ def test_no_512th_gains_a_quarter_more_under_huber():
         assert worst_group(drawn, settings, 3) <= suite.MOST_GROUP_GAIN
 
 
-@is_open("a-lone-slice-of-outliers-takes-components")
-def test_huber_keeps_its_patterns_beside_a_lone_slice_of_outliers():
+def test_a_lone_slice_of_outliers_takes_components_only_because_hubers_loss_is_lower_so():
+    """Without that slice, the same rank finds the patterns."""
     random = np.random.default_rng(1)
     means, data = readings(random)
     wild = random.random(data.shape) < 0
     wild[700] = True
     data[wild] = 1e4 * random.choice([-1, 1], wild.sum()) * random.uniform(0.5, 1.5, wild.sum())
-    found = full(fitted(data, (2, 1, 1), most_exchanges=100, loss="huber", rank=4).factors())
-    assert np.median(np.abs(found - means)) < 0.05  # Twice the error without that slice.
+    found, clean = (
+        full(fitted(each, (2, 1, 1), most_exchanges=100, loss="huber", rank=4).factors())
+        for each in (data, np.delete(data, 700, axis=0))
+    )
+    assert np.median(np.abs(clean - np.delete(means, 700, axis=0))) < 0.05
+    loss = loss_named("huber")
+    assert loss.value(data, found).sum() < loss.value(data, means).sum()
+    assert np.median(np.abs(found - means)) > 0.05
 
 
 def test_uneven_hubs_in_a_small_table_are_fitted_or_end_as_stopped():

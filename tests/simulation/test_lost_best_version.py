@@ -15,6 +15,8 @@ from tests.simulation.world import World
 
 @pytest.mark.parametrize("do_return", [False, True])
 def test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return):
+    states = []
+
     async def story(world):
         job = await training(world, exchanges=40, ridge=SLIGHTLY)
         await asyncio.sleep(0.2)
@@ -31,8 +33,10 @@ def test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return):
         await users.export(world, job)
         for place in absent:
             place.start()
+        states.append(record.state)
 
     play(story, World(0, 6))
+    assert do_return or states == ["stopped"]
 
 
 def test_a_worse_end_without_a_note_is_caught(plant):
@@ -48,6 +52,15 @@ def test_a_worse_end_without_a_stall_that_names_the_version_is_caught(plant):
     @plant(restoring, "_loss")
     def name_no_version(loss, view, folder, what):
         return loss(view, folder, "a part of shard" if what.startswith("version") else what)
+
+    with pytest.raises(Violation, match="readers have seen a better"):
+        test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return=False)
+
+
+def test_a_worse_end_that_is_called_converged_is_caught(plant):
+    @plant(Versions, "_commit")
+    async def claim_convergence(commit, versions, manifest, final=None):
+        await commit(versions, manifest, final and "converged")
 
     with pytest.raises(Violation, match="readers have seen a better"):
         test_it_goes_back_to_that_only_if_its_holders_have_returned(do_return=False)

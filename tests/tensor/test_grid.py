@@ -70,6 +70,16 @@ def test_a_heavy_label_is_split_only_where_it_overloads_a_block():
     assert np.bincount(np.ravel_multi_index(parts, grid.counts)).max() < 4 * 50_000 / 512
 
 
+@pytest.mark.parametrize("why", [{"masked": {1, 2}}, {"log_link": True}])
+def test_nor_is_it_split_under_a_mask_or_a_log_link_unless_the_grid_is_given(why):
+    pieces = shuffled(WEEKLY, 4, 50_000)
+    for piece in pieces:
+        piece[0][::10] = 5
+    surveyed, schema = survey_of(pieces)
+    for wanted, counts in ((None, (512, 1, 1, 1)), ((256, 2, 1, 1), (256, 2, 1, 1))):
+        assert choose_grid(surveyed, WEEKLY_ROWS, schema, 512, wanted, "hash", **why).counts == counts
+
+
 def test_three_large_modes_on_many_blocks_make_a_cube():
     surveyed, schema = survey_of(shuffled([100_000] * 3, 4))
     assert choose_grid(surveyed, 10**9, schema, 512, None, "hash").counts == (8, 8, 8)

@@ -66,12 +66,24 @@ def weight_at(rows, station, fare, time):
     return min([1, *(row["weight"] for row in own if (row["start"] or time) <= time < row["end"])])
 
 
+def with_dark_days(rows, late):
+    """Without a mode of hours, a day within which an outage begins or ends was not observed at all."""
+    days = []
+    for row in (row for row in rows if row["weight"] < 1):
+        for time in filter(None, (row["start"], row["end"])):
+            if (start := datetime.datetime.combine((time - late).date(), datetime.time()) + late) != time:
+                days.append(row | {"start": start, "end": start + datetime.timedelta(days=1), "weight": 0})
+    return rows + days
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_a_weight_is_the_share_of_the_cells_time_that_was_observed(seed):
     random = np.random.default_rng(seed)
     parts = [["hour-of-week"], ["hour"], ["date", "15min"], ["week", "weekday"], ["date"]][seed % 5]
     rows, late, closed = random_rows(random), 4 * (seed % 2), [datetime.date(2025, 3, 4)] * (seed % 3 == 0)
-    observed, steps = Counter(), Counter()
+    observed, steps, seen = Counter(), Counter(), rows
+    if parts[-1] in ("weekday", "date"):
+        seen = with_dark_days(rows, datetime.timedelta(hours=late))
     for step in range(288 * DAYS):
         time, day = (
             MONDAY + datetime.timedelta(hours=late) + step * STEP / 2,
@@ -79,7 +91,7 @@ def test_a_weight_is_the_share_of_the_cells_time_that_was_observed(seed):
         )
         for station, fare in itertools.product(STATIONS, FARES * (day not in closed)):
             cell = station, fare, *(PARTS[part](day, time) for part in parts)
-            observed[cell] += weight_at(rows, station, fare, time)
+            observed[cell] += weight_at(seen, station, fare, time)
             steps[cell] += 1
 
     options = options_of(rows, day_starts=f"0{late}:00", closed=closed)
@@ -118,8 +130,9 @@ def test_a_row_is_dark_if_all_the_time_that_it_may_stand_for_is(seed):
     [
         ("hour", 0, [("A", 8.1, 8.9)], [8.1, 8.11, 8.89], [8, 8.09, 8.5, 8.9]),
         ("hour", 0, [("A", 8, 8.2), ("A", 8.2, 8.6), (None, 8.6, 9)], [8, 8.5], [9]),
-        ("weekday", 0, [("A", 7, 8.6)], [7, 8.1], [8]),
-        ("date", 0, [("A", 0, 30)], [0, 24.1], [24]),
+        ("weekday", 0, [("A", 7, 8.6)], [0, 7, 8, 8.1, 23.9], [-0.1, 24]),
+        ("date", 0, [("A", 0, 30)], [0, 24, 24.1, 47.9], [48]),
+        ("date", 4, [("A", 25, 26)], [4, 24, 27.9], [3.9, 28]),
         ("date", 4, [("A", 4, 28)], [4, 24, 24.1], [3.9, 28]),
     ],
 )

@@ -55,6 +55,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Poisson: multiplies the tolerances to which a slice's own row is fitted."""
     gauge: bool = True
     """Whether to report how well the center fits."""
+    thorough: bool = False
+    """Visit every absent cell, or draw far more of them, to confirm a rest that a small sample has shown."""
 
 
 class Gauge(msgspec.Struct, frozen=True, eq=False):

@@ -270,6 +270,7 @@ class RecordChecker:
         if manifest.repeats is not None and not seen.get(manifest.repeats) == found == best:
             self._complain(f"P1: version {manifest.version} goes back, but not to the best version")
         is_excused = any(seen[version] == best for version in seen if self._has_been_lost(record, version))
+        is_excused &= manifest.outcome == "stopped" and record.state != "converged"
         if (record.state in FINISHED or manifest.outcome) and found > best and not is_excused:
             self._complain(f"P3: the job ends on version {manifest.version}, and readers have seen a better")
         seen[manifest.version] = found

@@ -13,6 +13,7 @@ In TRAIN, each round of gauges leads to one of these:
     the loss rose markedly       drop the momentum; if there was none, halve the caution
     a plateau, and not precise   halve the step
     at rest beside a late block  if its private rows may lag, wait for it from now on
+    at rest, on sampled zeros    with few slices, go on with thorough steps until those rest too
     at rest, and precise         finish
     the next is expected to be   let the last refit gauge it; if it is not, train on
     the next may be              where passes are long, look: gauge without a pass
@@ -41,7 +42,7 @@ from elastic_cp.model.scalars import as_python
 from elastic_cp.model.solvers.steps import samples_zeros
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
 from elastic_cp.model.training.estimating import can_estimate
-from elastic_cp.model.training.groups import gauged_part
+from elastic_cp.model.training.groups import gauged_part, needs_confirming
 from elastic_cp.model.training.merging import center_rate
 
 FORMAT = 2
@@ -84,12 +85,17 @@ Rows that lag hold the momentum back, so the pace seems lower than it is."""
 MOST_PASSES = 3000
 MOST_UNGAUGED_PASSES = 4
 MOST_ESTIMATES = 3
+MOST_THOROUGH_DRAWN_PASSES = 300
+"""If thorough steps must still draw their zeros, their noise may never let every group rest."""
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
 SPLIT = (
     "--grid splits the longest mode's slices among blocks, so the fit may rest short of its optimum with "
     "--unknown or a log link; omit --grid"
+)
+UNCONFIRMED = (
+    "the tensor has too many empty cells to visit, so the fit may rest short for a few of its slices"
 )
 OVERFLOWED = "the model's rates overflowed, and training could not bring them back"
 
@@ -125,12 +131,14 @@ class Memory(msgspec.Struct):
     """Whether a last refit was begun before the fit was known to rest, and has not ended."""
     confirming: bool = False
     """Whether the fit has seemed to rest beside a late block, so that every step now waits."""
+    thorough_from: float | None = None
+    """The passes after which sampled steps came to rest, and thorough ones took over."""
 
 
 class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
-        self._problem, self._settings = problem, problem.settings
-        self._memory, self._loss = _recall(memory), loss_of(problem)
+        self._memory, self._loss, self._settings = _recall(memory), loss_of(problem), problem.settings
+        self._problem = problem = replace(problem, thorough=self._memory.thorough_from is not None)
         self._rise = RISE[not samples_zeros(problem)]
         if self._settings.method == "average" and self._loss.by_counts and not self._settings.period:
             self._memory.step = min(self._memory.step, AVERAGE_STEP)
@@ -318,6 +326,8 @@ class Controller:
         elif self._shows_rest() and memory.whole > 1:  # A share can miss a few busy slices.
             if self._loss.closed_form or gauges.had_every_block(gauges.window):
                 self._doubt = OVERFLOWED if gauges.is_wild() else self._doubt
+                if needs_confirming(self._problem) and not (self._problem.thorough or self._doubt):
+                    return self._become_thorough()
                 memory.stage, memory.converged = Stage.FINISH, not self._doubt
             elif not memory.confirming:
                 # A late block's private rows take one step a visit, and so hold back a fit that creeps.
@@ -325,6 +335,20 @@ class Controller:
                 gauges.start_afresh()
         elif math.isfinite(gauges.residual):
             self._status["residual"] = gauges.residual
+        if self.stage is Stage.TRAIN and self._has_waited_in_vain():
+            memory.stage, self._doubt = Stage.FINISH, UNCONFIRMED
+
+    def _become_thorough(self) -> None:
+        """Every step now waits, so that no round adds up gauges of both kinds."""
+        memory, self._problem = self._memory, replace(self._problem, thorough=True)
+        memory.thorough_from, memory.confirming, memory.inertia = memory.passes, True, 1.0
+        self._gauges, self._rise = self._gauges.anew(self._problem), RISE[not samples_zeros(self._problem)]
+        self._ungauged, self._heeded_drift = math.inf, 0.0
+
+    def _has_waited_in_vain(self) -> bool:
+        since = self._memory.thorough_from
+        is_drawn = samples_zeros(self._problem)
+        return since is not None and is_drawn and self._memory.passes > since + MOST_THOROUGH_DRAWN_PASSES
 
     def _heed_drift(self) -> None:
         """Only multiplicative steps have enough momentum for that."""
@@ -380,7 +404,8 @@ class Controller:
         return replace(self._common_plan(), barrier=True, anew=True, refit=True, final=final, gauge=False)
 
     def _common_plan(self) -> Plan:
-        return Plan(step=self._memory.step, tolerance=self._memory.tolerance, turn=self._lateness.steps)
+        memory, turn = self._memory, self._lateness.steps
+        return Plan(step=memory.step, tolerance=memory.tolerance, turn=turn, thorough=self._problem.thorough)
 
     def _measure_pull(self, tally: Tally) -> None:
         """How far a block goes alone is the center's move plus the block's own noise. The pull is the ratio

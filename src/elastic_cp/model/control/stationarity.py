@@ -31,9 +31,10 @@ MANY_SLICES = 1 << 15
 NEAR_ZERO, NEAR_ZERO_RIGOUR, NEAR_ZERO_PATIENCE = 0.1, 10, 2
 """Where a small group has under this part of the median gain, a 512th may have next to none. So groups must
 then be so many times as slow, until the fit has gone this many times as far as to its first rest."""
-NOISY_PATIENCE, LEAST_NOISY_GAIN = 200, 0.1
-"""Small groups of a noisy fit are waited for up to so many passes, and held against at least this part of the
-mean group's gain."""
+LEAST_GAIN = 0.1
+"""Of the mean group's. "Converged" holds a group against at least this."""
+NOISY_PATIENCE = 200
+"""Passes for which small groups are waited for where the noise is slight."""
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 CREEPING_FIT = 15
@@ -45,6 +46,8 @@ RECALLED = 25
 LONGEST_WINDOW = 100
 LEAST_NOISY_WINDOW = 3
 """Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
+LEAST_THOROUGH_WINDOW = 8
+"""Steps that confirm a rest begin without momentum."""
 DIVERGENCE = 0.5
 WORSE_THAN_NULL = 0.01
 """Of the deviance. A fit that is so much worse may have diverged."""
@@ -87,10 +90,12 @@ class Stationarity:
         """The rounds since a step lacked a block."""
         self._least_explained = LEAST_DRAWN_GAIN * (loss_of(problem).log_link and samples_zeros(problem))
         self._least_window = 1 if loss_of(problem).closed_form else LEAST_NOISY_WINDOW
+        self._least_window = LEAST_THOROUGH_WINDOW if problem.thorough else self._least_window
         self._has_small_groups = (
             loss_of(problem).by_counts and problem.shape[problem.slice_mode] < MANY_SLICES
         )
-        self._noisy_groups = noisy_groups(problem) if has_slight_noise(problem) else None
+        self._is_thorough, self._patience = problem.thorough, NOISY_PATIENCE * has_slight_noise(problem)
+        self._noisy_groups = noisy_groups(problem) if samples_zeros(problem) else None
         self._most_recalled = 0 if samples_zeros(problem) else RECALLED
         self._is_quadratic = loss_of(problem).quadratic
         self._group_paces = list(earlier.paces)
@@ -164,6 +169,12 @@ class Stationarity:
         """Over so many of the latest. The round in which a late block returns still has its old gauge."""
         return self._complete_rounds > rounds + 1
 
+    def anew(self, problem: Problem) -> "Stationarity":
+        """For gauges of another kind, whose next tally gives their change from these."""
+        other = Stationarity(problem, Trend(self._lateness.travelled), self._lateness)
+        other._total = self._total
+        return other
+
     def start_afresh(self) -> None:
         """Forgets the rounds so far, and how many they were unless the fit gathers pace again."""
         self.restart()
@@ -219,9 +230,11 @@ class Stationarity:
         explained = max(self.explained, self._least_explained * self._deviance)
         overall = float(HORIZON * steepest / explained / OVERALL_GAIN)
         least, count = explained - self.explained, self._noisy_groups
-        if count and groups.ndim > 1 and count < groups.shape[-1]:
-            if travelled[-1] < NOISY_PATIENCE:
-                least = LEAST_NOISY_GAIN * explained
+        if self._is_thorough:
+            least = LEAST_GAIN * explained
+        elif count and groups.ndim > 1 and count < groups.shape[-1]:
+            if travelled[-1] < self._patience:
+                least = LEAST_GAIN * explained
             else:
                 groups = np.add.reduceat(groups, np.arange(count) * groups.shape[-1] // count, axis=-1)
         groups = groups.reshape(len(groups), -1)

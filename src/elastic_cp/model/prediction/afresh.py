@@ -45,7 +45,7 @@ def fitted(
                 merge(problem, decision.rule, mode, rows, [proposal] if proposal else [])
                 for mode, (rows, proposal) in enumerate(zip(factors, proposals, strict=True))
             ]
-        if decision.verdict is not Verdict.CONTINUE:
+        if decision.verdict is not Verdict.CONTINUE or decision.plan.thorough:  # A stand-in claims no rest.
             break
         plan = decision.plan
     return factors

@@ -14,9 +14,12 @@ from elastic_cp.model.solvers.log_link import LogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
 from elastic_cp.model.solvers.robust import ListedHuberSteps, MaskedHuberSteps, SparseHuberSteps
 from elastic_cp.model.solvers.squares import GaussianSteps, MaskedGaussianSteps
-from elastic_cp.model.solvers.steps import Steps, lists_its_cells, takes_whole_passes
+from elastic_cp.model.solvers.steps import Steps, lists_its_cells, sharing_blocks, takes_whole_passes
 from elastic_cp.model.solvers.thresholds import NEAR
 from elastic_cp.model.solvers.units import ridge_in_units, thinning, values_unit
+
+UNAIDED_DRAWS = 8
+"""Without a closed form to lean on, thorough steps draw so many times as often again."""
 
 
 def _is_faint(problem: Problem, block: Block, margins: list[Array]) -> bool:
@@ -32,7 +35,7 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
     loss = loss_named(settings.loss).in_units(unit)
     private = problem.is_private(block.slice_mode)
     random = np.random.default_rng([settings.seed % 2**64, index, 1])
-    common = ridge_in_units(problem), block, problem.blocks, random
+    common = ridge_in_units(problem), block, sharing_blocks(problem), random
     if isinstance(loss, NonnegativeLoss):
         odds = (
             problem.totals.total / problem.totals.nnz / loss.parameter
@@ -43,7 +46,10 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         if not loss.binary and _is_faint(problem, block, margins):
             kind = FaintSteps
         giants = giants_of(block, margins[block.slice_mode])
-        return kind(loss, *common, replicated=not private, thinning=thinning(problem), giants=giants)
+        steps = kind(loss, *common, replicated=not private, thinning=thinning(problem), giants=giants)
+        if problem.thorough and loss.near_zero is None:
+            steps.least_draws_per_entry *= UNAIDED_DRAWS
+        return steps
     assert isinstance(loss, FreeLoss)
     if block.only_given:
         return GivenCellSteps(loss, problem, block, random)
@@ -60,7 +66,7 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
         is_far = problem.totals.largest / unit > NEAR**2 * loss.parameter or NEAR * loss.parameter <= 1
         if block.mask and is_far:
             return MaskedHuberSteps(loss, *common, unit)
-        if lists_its_cells(block, problem.blocks):
+        if lists_its_cells(block, sharing_blocks(problem)):
             return ListedHuberSteps(loss, *common, unit)
         robust = SparseHuberSteps(loss, *common, unit)
         robust.may_list = robust.knows_losses = private and takes_whole_passes(problem) and not block.mask

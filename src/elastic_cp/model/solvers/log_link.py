@@ -45,6 +45,8 @@ MOST_OWN_CELLS = 1024
 Were they seldom drawn, every step between would raise them further."""
 MOST_CAUTIOUS_POOLS = 8
 """When the loss has risen, the least pool grows up to so many times, since shorter steps leave its noise."""
+THOROUGH_POOLS = 8
+"""Those that confirm a rest are so many times the usual."""
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
 ITERATIONS = 3
@@ -104,7 +106,7 @@ class LogLinkSteps(NewtonSteps):
         null, observed = full_margins(block, margins, problem), block.mask.observed if block.mask else 1
         self._prior = Prior(problem, [null[mode] * observed for mode in modes[1:]], block.values)
         self.pooled = pools_whole_slices(problem)
-        self.knows_losses = self.pooled
+        self.knows_losses, self._least_scale = self.pooled, THOROUGH_POOLS if problem.thorough else 1
         is_whole = self.listed or self.pooled
         self._whole_slice = EveryCell(other_sizes(block)).cells(1) if is_whole else None
         self._is_vast = not is_whole and are_vast(other_sizes(block), problem.totals.nnz)
@@ -363,7 +365,9 @@ class LogLinkSteps(NewtonSteps):
         guide = self._slice_guide(rows[group], sampler.mass).mean(axis=0, keepdims=True)
         least = np.clip(AFFORDABLE_CELLS / self._tensor_slices, *LEAST_POOL_DRAWS)
         cautious = LEAST_POOL_DRAWS[0] * min(1 / self._caution, MOST_CAUTIOUS_POOLS)
-        draws = scale * max(POOL_DRAWS_PER_ENTRY * self._mean_entries, least, cautious)
+        draws = max(scale, self._least_scale) * max(
+            POOL_DRAWS_PER_ENTRY * self._mean_entries, least, cautious
+        )
         count = np.array([min(draws, MOST_POOL_NUMBERS // rows.shape[1]) // 2])
         drawn, stands_for = sampler.draw(guide, count)
         if len(nonzeros):

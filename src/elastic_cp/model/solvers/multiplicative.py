@@ -62,7 +62,7 @@ class MultiplicativeSteps(Steps):
         loss: NonnegativeLoss,
         ridge: float,
         block: Block,
-        blocks: int,
+        blocks: float,
         random: np.random.Generator,
         replicated: bool,
         thinning: float = 1.0,

@@ -50,7 +50,7 @@ class NewtonSteps(Steps):
     """Of a row, against the mean one, since a sample may miss most of it."""
 
     def __init__(
-        self, loss: FreeLoss, ridge: float, block: Block, blocks: int, random: np.random.Generator
+        self, loss: FreeLoss, ridge: float, block: Block, blocks: float, random: np.random.Generator
     ) -> None:
         super().__init__(ridge, block, blocks, random)
         self._loss, self.least_damping = loss, self.damping

@@ -25,7 +25,7 @@ slices, components that cancel grow until the fit swings."""
 
 class _Smoothed(NewtonSteps):
     def __init__(
-        self, loss: Huber, ridge: float, block: Block, blocks: int, random: np.random.Generator, unit: float
+        self, loss: Huber, ridge: float, block: Block, blocks: float, random: np.random.Generator, unit: float
     ) -> None:
         super().__init__(loss, ridge, block, blocks, random)
         self._own, self._thresholds = loss.parameter, Thresholds(loss.parameter, block, unit, self.noisy)
@@ -83,7 +83,7 @@ class MaskedHuberSteps(ListedHuberSteps):
     draws_per_entry = 8.0
 
     def __init__(
-        self, loss: Huber, ridge: float, block: Block, blocks: int, random: np.random.Generator, unit: float
+        self, loss: Huber, ridge: float, block: Block, blocks: float, random: np.random.Generator, unit: float
     ) -> None:
         if not lists_its_cells(block, blocks, self.listing):
             self.noisy, self.least_curvature = True, NewtonSteps.least_curvature

@@ -19,6 +19,10 @@ POOLED_PER_LISTED, POOLED_SLICE_CELLS = 64, 1 << 15
 """A log link visits so many times as many cells, by matrix products, if its slices are at most this large."""
 LEAST_DRAWS = 1 << 14
 """In a pass over the whole tensor. A small one can afford them, and would not come to rest with fewer."""
+THOROUGH = 32
+"""Steps that confirm a rest list a tensor so many times as large, or else make so many times those draws."""
+THOROUGH_POOLED_CELLS, THOROUGH_SLICE_CELLS = 1 << 25, 1 << 16
+"""What a log link then visits by matrix products."""
 JOINT_PACE = 1.2
 """Shared among the modes that move at once. Their steps can add up, and past 4/3 the momentum swings."""
 LEAST_STEP = 1 / 8
@@ -63,7 +67,8 @@ class Steps:
     check: Callable[[], object] = bool
     """Steps that are long over one chunk call it often. It raises to abandon them."""
 
-    def __init__(self, ridge: float, block: Block, blocks: int, random: np.random.Generator) -> None:
+    def __init__(self, ridge: float, block: Block, blocks: float, random: np.random.Generator) -> None:
+        """The block gets one part in `blocks` of the cells that a small tensor may list or draw."""
         sizes = other_sizes(block)
         entries = len(block.values)
         self._block, self.dense = block, block.has_no_zeros_to_add
@@ -71,7 +76,7 @@ class Steps:
         self._ridge = ridge
         self._every_cell = EveryCell(sizes) if self.listed and not self.dense and entries else None
         self._mean_entries = entries / max(block.sizes[block.slice_mode], 1)
-        self._least_draws_per_entry = LEAST_DRAWS / max(1, entries * blocks)
+        self.least_draws_per_entry = LEAST_DRAWS / max(1, entries * blocks)
         self._random = random
         self._sampler: Sampler | None = None
         self._entries_served = 0
@@ -207,7 +212,7 @@ class Steps:
             cells = self._every_cell.cells(len(rows)) if self._every_cell else chunk.nonzeros
             return cells, np.ones(1, np.float32)
         sampler = self._current_sampler(len(chunk.x))
-        draws_per_entry = max(draws_per_entry, self._least_draws_per_entry)
+        draws_per_entry = max(draws_per_entry, self.least_draws_per_entry)
         counts = draws_per_entry * (np.diff(chunk.nonzeros.starts) + self._mean_entries) / 2
         return sampler.draw(self._slice_guide(rows, sampler.mass), counts)
 
@@ -221,7 +226,12 @@ class Steps:
         return self._sampler
 
 
-def lists_its_cells(block: Block, blocks: int, listing: int = 1) -> bool:
+def sharing_blocks(problem: Problem) -> float:
+    """What `Steps` takes as `blocks`."""
+    return problem.blocks / (THOROUGH if problem.thorough else 1)
+
+
+def lists_its_cells(block: Block, blocks: float, listing: int = 1) -> bool:
     return block.has_no_zeros_to_add or are_listed(block.sizes, listing * len(block.values), blocks)
 
 
@@ -238,15 +248,20 @@ def pools_whole_slices(problem: Problem) -> bool:
         POOLED_PER_LISTED * LISTED_CELLS_PER_ENTRY * nnz,
         POOLED_SLICE_CELLS * problem.shape[problem.slice_mode],
     )
+    if problem.thorough:
+        is_small |= cells <= min(
+            THOROUGH_POOLED_CELLS, THOROUGH_SLICE_CELLS * problem.shape[problem.slice_mode]
+        )
     is_sparse = not (problem.settings.only_given or are_listed(problem.shape, nnz))
     return is_small and is_sparse and problem.has_private_slices and loss_of(problem).log_link
 
 
 def samples_zeros(problem: Problem) -> bool:
     """Whether the steps do, so that their progress is noisy."""
-    is_listed = are_listed(problem.shape, problem.totals.nnz) or pools_whole_slices(problem)
+    share = 1 if loss_of(problem).log_link else sharing_blocks(problem) / problem.blocks
+    is_listed = are_listed(problem.shape, problem.totals.nnz, share) or pools_whole_slices(problem)
     return not (is_listed or loss_of(problem).closed_form)
 
 
-def are_listed(sizes: Sequence[int], entries: int, blocks: int = 1) -> bool:
+def are_listed(sizes: Sequence[int], entries: int, blocks: float = 1) -> bool:
     return math.prod(sizes) <= max(LISTED_CELLS_PER_ENTRY * entries, LISTED_TENSOR_CELLS // blocks)

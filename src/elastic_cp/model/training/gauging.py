@@ -24,6 +24,8 @@ from elastic_cp.model.training.groups import Groups
 
 LEAST_LOG_DRAWS = 1 << 19
 """Over the whole tensor. Under a log link, one cell of a smaller sample can outweigh all the rest."""
+THOROUGH_LOG_DRAWS = 4
+"""A gauge that confirms a rest has so many times as many."""
 
 
 class Gauger:
@@ -36,7 +38,8 @@ class Gauger:
         self._steps, self._chunker, self._private = steps, chunker, problem.has_private_slices
         unit, mode = values_unit(problem), block.slice_mode
         self._loss, self._ridge = loss_of(problem).in_units(unit), ridge_in_units(problem)
-        self._draws_per_entry = max(1.0, LEAST_LOG_DRAWS * self._loss.log_link / problem.totals.nnz)
+        draws = LEAST_LOG_DRAWS * self._loss.log_link * (THOROUGH_LOG_DRAWS if problem.thorough else 1)
+        self._draws_per_entry = max(1.0, draws / problem.totals.nnz)
         total = full_total(problem, block)
         shares = [margin[:, None] / total for margin in full_margins(block, margins, problem)]
         level = 0.0 if self._loss.signed else total / unit

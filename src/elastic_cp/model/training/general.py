@@ -46,7 +46,6 @@ class GeneralReplica:
         check: Callable[[], object] = bool,
     ) -> None:
         """`check` is called often within a period. If it raises, the replica is of no further use."""
-        self._problem = problem
         self._index = index
         self._block = block
         self._margins = margins
@@ -56,10 +55,17 @@ class GeneralReplica:
         self._private = problem.is_private(block.slice_mode)
 
         self._unit = unit_of(problem)
+        self._check = check
+        self._start_steps(problem)
+
+    def _start_steps(self, problem: Problem) -> None:
+        """Forgets all that earlier periods have left."""
+        self._problem, index, block, margins = problem, self._index, self._block, self._margins
+        vars(self).pop("_gauger", None)
         self._scales: list[float] = []
         """What each of `_modes` is divided by. Their product is the unit."""
         self._steps = steps_for(problem, index, block, margins)
-        self._steps.check = check
+        self._steps.check = self._check
         self._steps.fixed = [place for place, mode in enumerate(self._modes[1:]) if mode in problem.fixed]
         self._chunker = Chunker(block, problem.settings.rank, values_unit(problem), self._steps.listed)
         self._slice_weights: Array | None = None
@@ -97,6 +103,8 @@ class GeneralReplica:
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         with turns.taken(), denormals_flushed():
+            if plan.thorough != self._problem.thorough:
+                self._start_steps(replace(self._problem, thorough=plan.thorough))
             return self._train(plan, factors, stopped)
 
     def _train(

@@ -28,6 +28,8 @@ REPORTED_GROUPS = 1 << 14
 """By all blocks together, so that a large cluster's reports stay small."""
 LEAST_NOISY_SLICES = 256
 """In a group. Where steps sample their zeros, fewer would never seem to be at rest."""
+FEW_SLICES = 1 << 14
+"""With no more, sampled zeros can leave a quarter to gain on a 512th (journal/confirming-a-rest.md)."""
 
 
 def gauged_part(problem: Problem) -> float:
@@ -46,6 +48,16 @@ def has_slight_noise(problem: Problem) -> bool:
     return samples_zeros(problem) and loss.nonnegative and loss.near_zero is not None
 
 
+def needs_confirming(problem: Problem) -> bool:
+    """Whether a rest that sampled steps reach must be confirmed by thorough ones."""
+    is_small = problem.shape[problem.slice_mode] <= FEW_SLICES
+    return is_small and samples_zeros(problem) and not (problem.settings.only_given or problem.assigning)
+
+
+def reports_every_group(problem: Problem) -> bool:
+    return not samples_zeros(problem) or has_slight_noise(problem) or needs_confirming(problem)
+
+
 class Groups:
     """One block's terms, from its leading slices, which are a fair sample."""
 
@@ -56,7 +68,7 @@ class Groups:
         self._faintest = FAINTEST[loss_of(problem).signed]
         self._parts = problem.blocks // problem.grid[mode]
         self._count = min(max(REPORTED_GROUPS // problem.blocks, GROUPS[0]), GROUPS[1])
-        if samples_zeros(problem) and not has_slight_noise(problem):
+        if not reports_every_group(problem):
             self._count = min(self._count, noisy_groups(problem))
         # A layer with fewer slices than there are groups must not always use the same ones.
         offset = np.random.default_rng(int(np.unravel_index(index, problem.grid)[mode])).random()

@@ -13,6 +13,8 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import rewrites, shuffling
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.load.spellings import refuse_respelled_keys
+from elastic_cp.tensor.input.unknown.declared import WHOLE_DAYS
+from elastic_cp.tensor.input.unknown.matching import matched
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import Equals
@@ -79,4 +81,8 @@ def no_entries(view: View, inputs: Inputs) -> InputError:
     if view.spec.options.where:
         return view.spec.options.nothing_passes()
     names = view.spec.inputs if inputs.sources[0].tiles else [source.file.path for source in inputs.sources]
-    return InputError(f"{some(names)}: there are no nonzero entries")
+    text, options = f"{some(names)}: there are no nonzero entries", view.spec.options
+    if options.unknown and not view.spec.change:
+        text += " outside what --unknown declares dark"
+        text += f"; {WHOLE_DAYS}" * matched(inputs.schema, options).is_widened
+    return InputError(text)

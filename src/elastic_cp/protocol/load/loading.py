@@ -21,7 +21,7 @@ from elastic_cp.protocol.load import gridding, judging, opening, room, shuffling
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.fixed_modes import fixed_modes
-from elastic_cp.protocol.load.masking import Loaded, masking, require_rows_left
+from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import joined_hours
@@ -74,8 +74,6 @@ async def load(view: View, inputs: Inputs) -> None:
     if grid.in_hash_order:  # Each has seen only its own rows.
         unsent = sum((block.unsent for block in built), Unsent())
     require_one_period(inputs.schema, unsent.seen, spec.options)
-    if not problem.totals.nnz:
-        require_rows_left(inputs.schema, spec.options, unsent.seen)
     spec.options.require_matches(unsent.seen, has_entries=problem.totals.nnz > 0)
     if problem.totals.absolute == 0:
         raise judging.no_entries(view, inputs)

@@ -21,7 +21,6 @@ from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.days.two_columns import require_placed
 from elastic_cp.tensor.input.unknown.declared import WHOLE_DAYS, note_on_dark_rows
 from elastic_cp.tensor.input.unknown.folding import Folded, Folding, require_few
-from elastic_cp.tensor.input.unknown.matching import matched
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
@@ -91,13 +90,6 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
         return _masked(tensor, mask, plain._replace(named_days=found.named_days, notes=said))
 
     return await _with_open_parts(view, tensor, await compute(fold))
-
-
-def require_rows_left(schema: Schema, options: InputOptions, seen: Seen) -> None:
-    """Of a tensor without entries."""
-    if seen.dark_rows:
-        why = WHOLE_DAYS if matched(schema, options).is_widened else "correct its times or labels"
-        raise InputError(f"--unknown declares all of the input's {seen.dark_rows:,} rows dark; {why}")
 
 
 def _masked(tensor: Loaded, mask: Mask, rest: Masking) -> Masking:

@@ -8,6 +8,7 @@ A rank's fit never ends on a version whose objective is above an earlier one's:
 - A final center that is worse than the best is not committed. The best is committed again as the latest, and
   the next epoch refits its private rows. If even that is worse, the best as it stands is the final version.
 - A center that is clearly worse is no evidence that the best has converged, so the fit trains on from there.
+- Only if every copy of the best is lost does the fit end on a worse version, and then as stopped.
 """
 
 import asyncio
@@ -302,7 +303,7 @@ class Versions:
             return await self._commit(manifest, state)
         if await restoring.is_given_up(self._view, best):
             await self._note(f"the fit came to rest below version {best.version}, which no live node has")
-            return await self._commit(manifest, "stopped" if self._clearly_worse(manifest, best) else state)
+            return await self._commit(manifest, "stopped")
         again = replace(
             best,
             version=manifest.version,
