@@ -1,5 +1,7 @@
 # Ranks of a small table are scored on the same held-out cells
 
+This design [has been removed](intervals-only.md). Its files are at `fe49e0b7`.
+
 **The problem.** Small dense tables have no `predictive_fit`, and their ranks were compared by rough estimates less hand-tuned penalties. One choice in nine lost over 0.02, and [one in four under a short limit](bugs/a-hurried-stand-in-chose-the-rank.md).
 Each rank's estimate came by its own method, folds and stand-in, so their errors did not cancel.
 

@@ -1,7 +1,7 @@
 # Several ranks in one job
 
 Analysts chose a rank by running `fit` again and again, which loads the tensor each time, and by a figure that rises with the rank even on noise. And at rank 32 only a third of the
-components recurred from seed to seed, with nothing to say which. Timings are in [results](../docs/results.md#ranks-and-stability).
+components recurred from seed to seed, with nothing to say which. Timings are in [results](../docs/results.md#several-ranks).
 
 ## Where the ranks live
 

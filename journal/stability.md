@@ -1,5 +1,7 @@
 # A stability that says what another seed would find
 
+This design [has been removed](intervals-only.md). Its files are at `fe49e0b7`.
+
 At rank 6, every seed fits a year of Bay Area bike trips to 0.2039 with the same components. Yet the trips of Palo Alto and San Jose had a `stability` of 0.00 to 0.73.
 The figure compared the search's winner with the best models of up to three other lineages, as they stood after three generations.
 

@@ -1,6 +1,6 @@
 # Under a time limit, ranks were compared by how far their stand-ins had got
 
-Status: narrowed. Small tables are now [scored on the same cells](../choosing-the-rank.md), whose tests replace the expected failures. What is left is stated in docs/results.md.
+Status: fixed. [A rank wins only if the intervals are apart](../intervals-only.md), and a tie is said to be one. The rest of this page is as it was while the bug was open.
 Cases: none
 
 Found by an independent review of the fixes (model-run). On 49,000 nonzeros of 16 planted patterns, `--loss poisson-log --rank 4,8,16` with limits of 3 to 7 s kept rank 4 in 7 of 9 runs. Its true figure was 0.3, and that of rank 16 was 0.67.

@@ -1,6 +1,6 @@
 # A log link diverges where a slice has far more cells than the tensor has nonzeros
 
-Status: open. It is fixed where blocks hold whole slices, and narrowed on grids that split them.
+Status: fixed. [The default grid keeps slices whole](../fitting-only-what-is-right.md), and a grid that splits them ends as `stopped`. The rest of this page is as it was while the bug was open.
 
 **Found by** fitting real models to check [the sample's anchors](a-log-links-sample-misses-clusters.md).
 

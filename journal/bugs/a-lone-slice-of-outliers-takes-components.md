@@ -1,6 +1,6 @@
 # Under `huber`, a lone slice of outliers takes components
 
-Status: open.
+Status: a limit of the loss, for any solver. Its test now states that.
 
 **How it shows.** One slice of values near 10,000 takes one to three of four components from the others.
 
@@ -15,4 +15,4 @@ Status: open.
 
 That keeps the patterns. But it is worse by the loss that the user named, and fails the audit of "converged", so it was not kept.
 
-**Test.** `test_huber_keeps_its_patterns_beside_a_lone_slice_of_outliers` in tests/model/test_open_fits.py is expected to fail.
+**Test.** `test_a_lone_slice_of_outliers_takes_components_only_because_hubers_loss_is_lower_so` in tests/model/test_open_fits.py shows that the fit's loss is below the planted model's, and that the patterns are found without that slice.

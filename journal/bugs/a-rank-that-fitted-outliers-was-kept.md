@@ -1,6 +1,6 @@
 # Of several ranks without a figure, the one that fitted outliers was kept
 
-Status: narrowed. Small tables are now [scored on the same cells](../choosing-the-rank.md), whose tests replace the expected failures. What is left is stated in docs/results.md.
+Status: fixed. [A rank wins only if the intervals are apart](../intervals-only.md), and a tie is said to be one. The rest of this page is as it was while the bug was open.
 Cases: 1-overfitted-rank-wins.py
 
 Found by independent testing of the fits (model-run). It came from [an earlier fix](a-rank-without-a-figure-paid-its-whole-error.md). On a small dense table of overdispersed counts, `--rank 3,8,16` kept rank 16, whose true figure was -0.07. Rank 3 had 0.25.

@@ -1,6 +1,6 @@
 # A rarely observed row stays near its warm start's level
 
-Status: open.
+Status: fixed. [The default grid keeps slices whole](../fitting-only-what-is-right.md), and a grid that splits them ends as `stopped`. The rest of this page is as it was while the bug was open.
 Cases: none
 
 It is fixed except where a list names two modes, such as stations and times, and the grid splits one of them.

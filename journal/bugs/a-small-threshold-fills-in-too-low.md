@@ -1,6 +1,6 @@
 # `huber:0.25` fills in thinned counts at 0.3 of their level
 
-Status: open.
+Status: fixed. [`expected` gives no level for such a label](../fitting-only-what-is-right.md). The rest of this page is as it was while the bug was open.
 Cases: none
 
 **Found by** a review of this journal (model-run).

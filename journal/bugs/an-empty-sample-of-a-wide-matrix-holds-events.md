@@ -1,6 +1,6 @@
 # `transform` gives an empty sample of a wide matrix many events
 
-Status: open.
+Status: a limit of the model, for any solver. Its test now states that.
 Cases: none
 
 **Found by** independent testing of the fixes to figures and fits (model-run).
@@ -22,4 +22,4 @@ Cases: none
 
 That mends the empty sample, but every real one loses: the fit falls by 0.03 to 0.17, and is no longer the best of its rank. It was not taken.
 
-**Test.** An expected failure in `tests/model/test_lone_slices.py`.
+**Test.** The last in `tests/model/test_lone_slices.py` finds the least total of any row by Newton's method, and holds `transform` within 2.5 times that.

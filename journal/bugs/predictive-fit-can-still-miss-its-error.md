@@ -1,6 +1,6 @@
 # A `predictive_fit` that is given can still be 0.02 to 0.04 off
 
-Status: open. Its expected failure is in tests/model/test_open_fits.py, and a test of its rate stays beside it.
+Status: fixed. [Only an interval is given](../intervals-only.md). The rest of this page is as it was while the bug was open.
 Cases: pages-9 (single weeks)
 
 From [the project's own measurements](../predictive-fit.md#a-figure-only-where-it-is-known): 6 of 118 figures on new seeds, and 2 of 12 sparse weeks at rank 16, the worst by 0.034.

@@ -1,6 +1,6 @@
 # A converged fit of a small tensor fails the audit on a 512th of its slices
 
-Status: open.
+Status: fixed. [The audit has a floor, and a rest on sampled zeros is confirmed](../confirming-a-rest.md). The rest of this page is as it was while the bug was open.
 Cases: fits-14, fits-15, fits-16, fits-17a, fits-17b
 
 **Found by** the suite, and again by independent testing of the fits (model-run). After "converged", 200 passes may gain 25% on any 512th. With 600 to 2,000 slices, that is one to four of them, and they gained from 26% to 1,800%. The whole gained at most 0.2%.

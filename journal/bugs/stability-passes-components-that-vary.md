@@ -1,6 +1,6 @@
 # `stability` gives 0.8 or more to some components that vary between seeds
 
-Status: open. Its expected failure is in tests/model/test_open_fits.py, and a test of its rate stays beside it.
+Status: fixed. [The figure is deleted](../intervals-only.md). The rest of this page is as it was while the bug was open.
 Cases: none
 
 From [the project's own measurements](../stability.md): 13 of 168. On 24 planted groups of one size at rank 16, over 24 seeds, it passed 5 of the 207 that vary.

@@ -1,6 +1,6 @@
 # Of several ranks, the wrong one can be kept
 
-Status: open.
+Status: fixed. [A rank wins only if the intervals are apart](../intervals-only.md), and a tie is said to be one. The rest of this page is as it was while the bug was open.
 
 **How it shows.** On small tables, [7 of 210 pairs](../choosing-the-rank.md) lose over 0.02 of the fit on a second draw. It is worse on tiny, overdispersed ones. Under `gaussian` on 20 x 8 x 6, rank 5 was kept in 8 of 14 seeds, and in 6 of those rank 1 predicted better by 0.05 to 0.21. Tables with one long mode can also lose [under a short time limit](a-hurried-stand-in-chose-the-rank.md).
 

@@ -1,6 +1,6 @@
 # On small dense tables, too low a rank was kept
 
-Status: narrowed. Small tables are now [scored on the same cells](../choosing-the-rank.md), whose tests replace the expected failures. What is left is stated in docs/results.md.
+Status: fixed. [A rank wins only if the intervals are apart](../intervals-only.md), and a tie is said to be one. The rest of this page is as it was while the bug was open.
 Cases: none
 
 Found by an independent review of the fixes (model-run). It came from [an earlier fix](a-rank-that-fitted-outliers-was-kept.md). On counts of 12 planted patterns in 4 or 5 modes, `--loss gaussian --rank 2,6,12` kept rank 2, which predicts 0.16 to 0.21 worse.
