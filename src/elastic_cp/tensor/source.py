@@ -463,8 +463,9 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Those by which the period would have other rows."""
     rows_on_their_date: tuple[int, ...] = ()
     """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
-    rows_near_their_date: tuple[int, ...] = ()
-    """Likewise, those that have a date within a week of it."""
+    rows_a_week_before: tuple[int, ...] = ()
+    rows_a_week_after: tuple[int, ...] = ()
+    """Likewise, those whose date there is their own, or up to a week before it or after it."""
     day_hours: DayHours = ()
     """Those of the kept rows, by a dated column that is no mode."""
     incomplete: dict[int, float] = {}

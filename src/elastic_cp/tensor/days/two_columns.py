@@ -14,6 +14,9 @@ from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema, Seen
 
+FOLLOWING = 0.9
+"""A column follows the rows' dates if so many are within a week on one side, as days of settlement are."""
+
 
 def compared_times(schema: Schema, options: InputOptions) -> list[Mode]:
     """The modes whose dates are held against the rows' own, for the outages or for the period."""
@@ -23,10 +26,12 @@ def compared_times(schema: Schema, options: InputOptions) -> list[Mode]:
 def dates_seen(schema: Schema, seconds: Sequence[Array]) -> Seen:
     """From some kept rows' times: in the dated column, and then in each of the `compared_times`."""
     days = [own // DAY_S for own in seconds]
-    on, near = (
-        tuple(int(np.count_nonzero(abs(own - days[0]) <= most)) for own in days) for most in (0, DAYS_A_WEEK)
+    lags = [own - days[0] for own in days]
+    on, before, after = (
+        tuple(int(np.count_nonzero((least <= own) & (own <= most))) for own in lags)
+        for least, most in ((0, 0), (-DAYS_A_WEEK, 0), (0, DAYS_A_WEEK))
     )
-    seen = Seen(rows_on_their_date=on, rows_near_their_date=near)
+    seen = Seen(rows_on_their_date=on, rows_a_week_before=before, rows_a_week_after=after)
     return seen if schema.dated_mode else replace(seen, day_hours=hours_of_rows(seconds[0]))
 
 
@@ -74,14 +79,19 @@ def with_same_dates(schema: Schema, seen: Seen) -> Schema:
 def require_placed(schema: Schema, seen: Seen, dated_by: str, *, are_whole_days: bool) -> None:
     """Refuses a mode that follows the rows' dates, but not closely enough to be given their outages."""
     rows, *counts = seen.rows_on_their_date or (0,)
-    for mode, count, near in zip(other_times(schema), counts, seen.rows_near_their_date[1:], strict=False):
+    nears = map(max, seen.rows_a_week_before[1:], seen.rows_a_week_after[1:])
+    for mode, count, near in zip(other_times(schema), counts, nears, strict=False):
         if count > rows / 2 and mode.time_part in CLOCK_PARTS and not are_whole_days:
             raise InputError(
                 f"--unknown has times of day, and goes by {dated_by!r} while the hours are those of "
                 f"{mode.source!r}. If {dated_by!r} has times, fit {dated_by}:{mode.time_part} in its place; "
                 f"if not, give the fit --dated-by {mode.source}"
             )
-        if near > rows / 2 and count < rows and mode.time_part not in PARTS_OF_A_DAY:
+        if (
+            (count > rows / 2 or near > FOLLOWING * rows)
+            and count < rows
+            and mode.time_part not in PARTS_OF_A_DAY
+        ):
             parts = f"{dated_by}:{mode.time_part}"
             if mode.time_part in CLOCK_PARTS:
                 parts = f"{dated_by}:weekday,{mode.source}:hour"
