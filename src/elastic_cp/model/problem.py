@@ -71,6 +71,10 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     """The modes of `settings.fix`. Every block has them whole, and the slice mode is not among them."""
     threads: int = 1
     """For each block, and for each searcher."""
+    is_masked: bool = False
+    """Whether some cells have a weight below 1."""
+    thorough: bool = False
+    """Only within a replica or a controller: whether it is confirming a rest, as `Plan.thorough` orders."""
 
     @property
     def blocks(self) -> int:

@@ -418,6 +418,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The columns of dates that are no modes, where a period must be held against them."""
     same_dates: tuple[str, ...] = ()
     """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
+    darkens_whole_days: bool | None = None
+    """Whether an outage does. None: that follows from these modes. A sum over some of them has the fit's."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 
@@ -475,6 +477,9 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Those by which the period would have other rows."""
     rows_on_their_date: tuple[int, ...] = ()
     """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
+    rows_a_week_before: tuple[int, ...] = ()
+    rows_a_week_after: tuple[int, ...] = ()
+    """Likewise, those whose date there is their own, or up to a week before it or after it."""
     day_hours: DayHours = ()
     """Those of the kept rows, by a dated column that is no mode."""
     incomplete: dict[int, float] = {}
