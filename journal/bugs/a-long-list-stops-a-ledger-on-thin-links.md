@@ -28,4 +28,4 @@ In one independent run at 1 Mbit/s, an erasure of 19,000 labels took 99 s, with 
 
 **Cost.** A list takes a commit for every 16,000 bytes, so up to 125, which is slow on a ledger with slow disks. Each piece leaves an empty key behind.
 
-**Test.** `tests/cluster/test_thin_links.py`. [A dataset's own lists](a-datasets-long-list-stops-a-ledger-on-thin-links.md) are still one entry.
+**Test.** `tests/cluster/test_thin_links.py`. The pieces have since been replaced by [files on the nodes](../labels-in-files.md), which [a dataset's own lists](a-datasets-long-list-stops-a-ledger-on-thin-links.md) use too.

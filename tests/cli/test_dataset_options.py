@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp import InputError, fit, verify
+from elastic_cp.protocol.core.label_files import FILED
 from tests.cli.running import run
 from tests.tensor.reading_support import save
 
@@ -132,7 +133,7 @@ def test_a_long_list_of_outages_lies_in_a_file_that_drops_prune(weeks):
         return pa.table({"station": stations, "start": starts, "end": ends})
 
     weeks.add(0, unknown=outages(0, 400_000))
-    assert weeks.dataset._record().options.unknown.packed is None
+    assert weeks.dataset._record().options.unknown.packed == FILED
     first = weeks.fit(0)
     assert verify(first, weeks.dataset, cluster=weeks.cluster).agrees
     version = weeks.add(1, unknown=outages(1, 20_000), drop_before=day(7)).version

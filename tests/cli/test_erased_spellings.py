@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp import InputError, fit
+from elastic_cp.protocol.access.windows import with_lists
 from elastic_cp.tensor.labelling import left_out
 from tests.cli.running import run
 from tests.tensor.reading_support import save
@@ -95,5 +96,5 @@ def test_the_least_integer_is_a_label_like_any_other(add, dataset, cluster):
 def test_a_filter_keeps_no_hash_of_an_erased_label(add, dataset):
     add(["a", "b", "c"], leave_out={"card": ["b", "c"]})
     dataset.erase({"card": ["b"]})
-    ((_, listed),) = dataset._record().options.leave_out
+    ((_, listed),) = dataset._run(with_lists(dataset._control, dataset._record())).options.leave_out
     assert left_out.among(pa.array(["b", "c"]), listed).tolist() == [False, True]

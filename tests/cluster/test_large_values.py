@@ -10,12 +10,12 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core.label_files import bare_job
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout, Manifest, Norms, Roster, Source, Spec
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.epochs.allocation import block_count
-from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.layout.grid import Grid, Sharding
 from elastic_cp.tensor.layout.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema
@@ -125,31 +125,11 @@ def site():
     ids=["weekly", "owners", "ranks"],
 )
 def test_a_job_on_every_core_fits(config, site, ranks, owners):  # noqa: F811
-    record = site.record(ranks, owners)
+    record = bare_job(site.record(ranks, owners))
 
     async def work(ledger):
         turn = (await Registry(ledger, 120).create_job(record)).turn
-        assert await Registry(ledger, 120).job(record.id) == replace(record, turn=turn, has_long_lists=True)
-
-    with_ledger(config, work)
-
-
-def test_long_lists_are_written_once_and_erased_with_their_job(config, site):  # noqa: F811
-    cards, outages = (site.random.randbytes(200_000).hex() for _ in range(2))
-    options = InputOptions(leave_out=(("card", cards), ("fare", "few")), unknown=Unknown(("a",), 1, outages))
-    spec = Spec(inputs=("/",), options=options, settings=Settings(rank=2))
-
-    async def work(ledger):
-        await Registry(ledger, 120).create_job(JobRecord(id="listing", submitted_at=0.0, spec=spec))
-        lists = await ledger.read("lists/listing")
-        cancelled = await Registry(ledger, 120).update_job("listing", lambda r: r.given_up("cancelled", None))
-        assert cancelled.spec == spec and await Registry(ledger, 120).job("listing") == cancelled
-        assert cancelled in await Registry(ledger, 120).jobs()
-        assert await ledger.read("lists/listing") == lists
-        assert len((await ledger.read("jobs/listing")).value) < 2000
-        deleted = await Registry(ledger, 120).update_job("listing", JobRecord.erased)
-        await Registry(ledger, 120).erase_inputs(deleted)
-        assert len((await ledger.read("lists/listing")).value) < 20
+        assert await Registry(ledger, 120).job(record.id) == replace(record, turn=turn, is_bare=True)
 
     with_ledger(config, work)
 

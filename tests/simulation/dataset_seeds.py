@@ -13,6 +13,8 @@ from tests.simulation.dataset_users import Taps
 from tests.simulation.faults import Faults
 from tests.simulation.stored_datasets import NAME
 
+FILTERED = range(3 * 10**8, 3 * 10**8 + 10**6)
+"""In these seeds of each kind the dataset has a filter, so that it and its jobs have files of lists."""
 POINTS = [
     *[("swap", "datasets/")] * 6,
     *[("write", "dataset-")] * 4,
@@ -43,7 +45,9 @@ class AimedFaults(Faults):
 
 def make_world(seed, log=None):
     world = seeds.make_world(seed, log)
-    world.taps = Taps(world, world.random("feed").randrange(feeds.FEEDS))
+    world.taps = Taps(
+        world, world.random("feed").randrange(feeds.FEEDS), has_filter=seed % seeds.ZONED_FROM in FILTERED
+    )
     if seed % 2:
         world.limits.append((balancing, "CALM_S", 0.0))
     return world

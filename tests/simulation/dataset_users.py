@@ -7,13 +7,15 @@ import numpy as np
 
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.datasets import dataset_record, delete_dataset
+from elastic_cp.protocol.access.windows import until_whole
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.datasets import Change
+from elastic_cp.protocol.core.label_files import Lists
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.windows.parts import Cancelled, span_of_index
 from elastic_cp.tensor.input import files, reading
-from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored import erasures, precedence, schemas
+from elastic_cp.tensor.source import Filter, InputOptions
+from elastic_cp.tensor.stored import erasures, precedence, schemas, unlisting
 from elastic_cp.tensor.stored.batches import batches
 from elastic_cp.tensor.stored.window import Holding, Question
 from tests.simulation import counting, inputs, users
@@ -25,13 +27,22 @@ from tests.simulation.stored_datasets import NAME
 _read_piece = reading.read_piece
 _batches = functools.cache(lambda *arguments: list(_read_piece(*arguments)))
 
+NO_RIDER = "7654321987"
+
 
 class Taps:
     """One dataset in a world that has not begun to run."""
 
-    def __init__(self, world, feed=1):
+    def __init__(self, world, feed=1, *, has_filter=False):
+        """With a filter, every add leaves some riders out, and so every job has a file of lists."""
         self._world, self.feed = world, feeds()[feed] if isinstance(feed, int) else feed
-        self.checker = ChangeChecker(world, NAME, self.feed)
+        first_rows = next(iter(self.feed.files.values()))
+        self.hidden = sorted({row.rider for row in first_rows[:4]}) if has_filter else []
+        self.filter = {"name": "rider", "keeps": False, "is_list": False, "is_inherited": True}
+        self.filter["labels"] = [*map(str, self.hidden), NO_RIDER]
+        if has_filter:
+            world.labels.secrets |= {NO_RIDER.encode(), Filter.packed(self.filter["labels"], False).encode()}
+        self.checker = ChangeChecker(world, NAME, self.feed, self.hidden)
         world.watchers.append(self.checker)
         world.checker.tensor_of_dataset = self.checker.tensor_of
         world.limits += [
@@ -45,17 +56,23 @@ class Taps:
 
     async def add(self, paths, *, upload=False):
         uploads = files.list_share(tuple(paths), None, str, slice(None))[1] if upload else ()
+        options = self.feed.options | ({"where": [self.filter]} if self.hidden else {})
         change = Change(dataset=NAME, no_key=not self.feed.has_key)
-        return await self._submit(tuple(paths), self.feed.options, uploads, change=change)
+        return await self._submit(tuple(paths), options, uploads, change=change)
 
     async def drop(self, before):
         return await self._submit((), {}, change=Change(dataset=NAME, before=before, yes=True))
 
     async def erase(self, riders):
-        salt = (await dataset_record(self._world.control, NAME)).salt
-        erases = (("rider", erasures.digests(list(map(str, riders)), salt)),)
+        control, labels, options = self._world.control, list(map(str, riders)), {}
+        salt = (record := await dataset_record(control, NAME)).salt
+        if self.hidden:
+            stored = (await until_whole(control, record, 30)).options
+            options["unlisted"] = unlisting.digests({"rider": labels}, stored, salt)
+        erases = (("rider", erasures.digests(labels, salt)),)
+        self._world.labels.secrets.add(erases[0][1])
         self.checker.erasures[self._world.counts["jobs"] + 1] = riders
-        return await self._submit((), {}, change=Change(dataset=NAME, erases=erases, salt=salt))
+        return await self._submit((), options, change=Change(dataset=NAME, erases=erases, salt=salt))
 
     async def fit(self, grid=None, **window):
         return await self._submit((f"dataset:{NAME}",), {"modes": inputs.MODES, **window}, grid=grid)
@@ -124,7 +141,7 @@ def stored_rows(world, record, tiles, *, with_cancelled=True):
         listed = packing.as_array(world.written[tiles.cancelled.name][0].data)
         cancelled = packing.unpack(listed, Cancelled).rows()
     given = InputOptions.for_new_job({"modes": ("rider", "station", "time:date")})
-    options = precedence.options_of_job(NAME, given, record.options, record.schema)
+    options = precedence.options_of_job(NAME, given, Lists().put_in(record.options), record.schema)
     holding = Holding(NAME, record.schema, record.long_mode, record.options.day_starts_s)
     question = Question(holding, schemas.for_job(NAME, record.schema, options), options, "poisson")
 

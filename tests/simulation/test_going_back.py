@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core import consenting
-from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.backups import FilesKept
+from elastic_cp.protocol.core.ports import Entry, Refused
+from elastic_cp.protocol.core.registry import encode
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, request, scenario, training, written
 from tests.simulation.world import World
@@ -206,3 +208,18 @@ async def test_the_files_of_a_job_that_the_ledger_lost_are_kept_named_and_can_be
     await delete_job(world.control, job)
     await users.until(world, lambda: not any(place.platter.files for place in world.places), 5)
     assert await unended_jobs(world.control) == ([], [])
+
+
+@scenario()
+async def test_a_writer_takes_no_revision_from_before_an_outage_for_its_own(world):
+    """A ledger that has gone back gives the same revision to another value."""
+    registry, ledger = world.control.registry, world.ledger
+    await registry.update_files_kept(lambda _: FilesKept(token="lost"))
+    ledger.stranded.append(world.client)
+    await registry.claim_lease(world.lease, 0)
+    ledger.stranded.clear()
+    ledger.entries["kept"] = Entry(encode(FilesKept(token="other")), ledger.entries["kept"].revision)
+    assert (
+        await registry.update_files_kept(lambda old: replace(old, token=f"{old.token}!"))
+    ).token == "other!"
+    await registry.update_files_kept(lambda _: FilesKept())

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, SCRUB_EVERY_S
 from tests.simulation import stored_datasets, users
 from tests.simulation.dataset_users import Taps
@@ -57,9 +58,8 @@ def test_an_erasure_without_any_room_fails_openly_and_changes_nothing():
         version, rider = taps.record.version, taps.feed.files[path][0].rider
         for place in world.places:
             place.platter.full = True
-        job = await taps.erase([rider])
-        await users.until(world, lambda: world.records[job].ended)
-        assert world.records[job].state == "failed" and "No space left" in world.records[job].reason
+        with pytest.raises(ElasticError, match="No space left"):
+            await taps.erase([rider])
         assert taps.record.version == version
         for place in world.places:
             place.platter.full = False

@@ -2,6 +2,8 @@
 
 import pyarrow as pa
 
+from elastic_cp.protocol.access.label_files import with_lists
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.datasets import Change
 from elastic_cp.tensor.input.unknown.reading import read_list
 from elastic_cp.tensor.source import InputOptions
@@ -29,6 +31,7 @@ def test_it_has_none_of_the_earlier_versions_outages():
 
         await finished(world, await declare(0.5))
         record = await restarted_after(lambda: declare(0.25), world, taps)
+        record = await with_lists(world.control, record, Patience(10))
         assert record.spec.options.unknown.rows().weights.tolist() == [0.25]
 
     play(story)

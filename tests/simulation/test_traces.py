@@ -4,11 +4,9 @@ import asyncio
 
 import pytest
 
-from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.access.uploading import Uploader
-from elastic_cp.protocol.core.records import HOLD_S, JobRecord, Spec
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.protocol.core.records import HOLD_S
 from tests.simulation.scenarios import finished, request
 from tests.simulation.stored_datasets import NAME, state_of
 from tests.simulation.test_datasets import play
@@ -102,16 +100,5 @@ def test_an_unfinished_add_does_not_begin_a_deleted_dataset_again():
         await delete_dataset(world.control, NAME)
         await asyncio.sleep(120)
         assert (world.records[job].state, taps.record.exists) == ("cancelled", False)
-
-    play(story)
-
-
-def test_the_lists_of_a_job_that_was_never_recorded_are_erased():
-    async def story(world, _):
-        options, registry = InputOptions(leave_out=(("card", "A" * 8000),)), world.control.registry
-        spec = Spec(inputs=(), options=options, settings=Settings(rank=1))
-        assert await registry.add_lists(JobRecord(id="dead", submitted_at=0.0, spec=spec))
-        await asyncio.sleep(2 * HOLD_S + 30)
-        assert await registry._read("lists/dead", list[str]) == []
 
     play(story)

@@ -92,6 +92,8 @@ class Restore:
         assert await self.reopen_for(fit) == 3 and taps.record.erased_in == 2 and taps.record.before is None
         await finished(world, await taps.add(self.paths))
         assert taps.checker.versions[-1].erased == set(self.riders)
+        for job in set((await state_of(world)).jobs_before_erasure) - world.records.keys():
+            await delete_job(world.control, job)  # The ledger has lost it, and `keep-files` kept its lists.
         await asyncio.sleep(40)
         assert (await state_of(world)).erasure is None
         assert [len(receipts_on(place)) for place in world.places] == [1] * 4 and not rest.litter(world)

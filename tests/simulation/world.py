@@ -25,6 +25,7 @@ from tests.simulation import counting, inputs
 from tests.simulation.checkers import Violation
 from tests.simulation.checkers.center import CenterChecker
 from tests.simulation.checkers.datasets import DatasetChecker
+from tests.simulation.checkers.labels import LabelChecker
 from tests.simulation.checkers.records import RecordChecker
 from tests.simulation.checkers.stalls import StallChecker
 from tests.simulation.disk import Disk, Platter, Threads
@@ -209,7 +210,7 @@ class World:
         self.wires, self.ledger = Wires(self), Store(self)
         self.center = CenterChecker(self.random("serials"), self.complain)
         self.checker = RecordChecker(self.center, self.written, self.complain, lambda: self.now)
-        self.datasets = DatasetChecker(self)
+        self.datasets, self.labels = DatasetChecker(self), LabelChecker(self)
         self.places = []
         for machine in range(machines):
             for _ in range(nodes_a_machine):
@@ -302,8 +303,10 @@ class World:
 
     def ledger_wrote(self, key, entry, place):
         record = None
+        self.labels.wrote(key, entry)
         if key.startswith("jobs/"):
-            record = self.records[key.removeprefix("jobs/")] = registry.decode(entry, JobRecord)
+            record = self.labels.with_quotes(registry.decode(entry, JobRecord))
+            self.records[key.removeprefix("jobs/")] = record
             self.note(
                 f"{place} writes {record.id}: {record.state}, epoch {record.epoch}, "
                 f"version {record.version}, {record.reason}"

@@ -75,7 +75,7 @@ def up(
 
 def down(folder: Path) -> None:
     """Stops the nodes and keeps their data. All that counts is durable already, so they are just killed."""
-    folder = (config := _load(folder)).path.parent
+    folder = _load(folder).path.parent
     began, killed = time.monotonic(), set[int]()
     with _exclusively(folder):
         while (pids := _node_processes(folder)) or running(folder):
@@ -88,7 +88,6 @@ def down(folder: Path) -> None:
             if waited_s > UNSEEN_PATIENCE_S and not killed:
                 raise InputError(f"{folder} runs in another container or as another user; stop it from there")
             time.sleep(0.02)
-        sqlite_ledger.empty_log(config.sqlite_path)
 
 
 def _kill(pids: Iterable[int]) -> None:

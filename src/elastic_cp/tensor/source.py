@@ -71,8 +71,6 @@ class Filter(msgspec.Struct, frozen=True, kw_only=True):
     is_inherited: bool = False
     is_of_dataset: bool = False
     """It was applied when a dataset's rows were added."""
-    is_veiled: bool = False
-    """An add named its labels, which are tokens or gone, as `veiling.py` says."""
     day_starts: str | None = None
     """That dataset's, by which it goes whatever a job's are."""
 

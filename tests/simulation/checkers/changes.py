@@ -37,8 +37,9 @@ class Contents:
 class ChangeChecker:
     """A watcher of the world, for one dataset."""
 
-    def __init__(self, world, name, feed):
-        self._world, self._name, self._feed = world, name, feed
+    def __init__(self, world, name, feed, hidden=()):
+        """The rows of `hidden` riders are left out by every add."""
+        self._world, self._name, self._feed, self._hidden = world, name, feed, hidden
         self.versions = [Contents()]
         self.erasures = {}
         """By the seed in a job's settings, the riders that its user has named."""
@@ -69,9 +70,8 @@ class ChangeChecker:
     def _after(self, contents, job):
         if (spec := self._submitted[job][0]).change.clears:
             return contents
-        return contents.after(
-            self._feed, spec.inputs, spec.change.before, self.erasures.get(spec.settings.seed, ())
-        )
+        erased = [*self.erasures.get(spec.settings.seed, ()), *(self._hidden if spec.inputs else ())]
+        return contents.after(self._feed, spec.inputs, spec.change.before, erased)
 
     def _wrote_dataset(self, record):
         complain = self._world.complain

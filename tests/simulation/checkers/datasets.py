@@ -4,6 +4,7 @@ import math
 
 import xxhash
 
+from elastic_cp.protocol.core.label_files import has_labels
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.registry import decode
 from tests.simulation.checkers.records import ENDED, is_sound
@@ -12,7 +13,7 @@ from tests.simulation.checkers.zones import shared_zone
 
 def version_files(record):
     named = [record.notes, *(file for each in record.tile_files for file in (each.file, each.cancelled))]
-    return {file.name: file.stored for file in (*named, record.sample) if file}
+    return {file.name: file.stored for file in (*named, record.sample, record.lists) if file}
 
 
 def kept_files(record):
@@ -38,7 +39,8 @@ class DatasetChecker:
         files = version_files(record)
         if old and (record.version - old.version not in (0, 1) or record.claim < old.claim):
             world.complain(f"D1: version {record.version} of a dataset follows version {old.version}")
-        if old and record.version == old.version and files.keys() != version_files(old).keys():
+        moved = {record.lists.name} if old and record.lists and has_labels(old.options) else set()
+        if old and record.version == old.version and files.keys() - moved != version_files(old).keys():
             world.complain(f"D2: version {record.version} of a dataset has changed")
         self._versions[record.name, record.version] = set(files)
         for name in sorted(files.keys() - (version_files(old) if old else {})):
@@ -72,7 +74,11 @@ class DatasetChecker:
         if any(file.deleted and not file.damaged for file in self._copies(name, stored)):
             world.complain(f"D1: {name} is committed, and a copy of it has been swept")
         zone = shared_zone(map(world.zones.get, machines))
-        said = [event.text for event in world.records[epoch.job].events] if epoch else []
+        said = (
+            [event.text for event in world.records[epoch.job].events]
+            if epoch and epoch.job in world.records
+            else []
+        )
         if (
             zone
             and len({member.zone for member in world.roster.members.values()}) > 1

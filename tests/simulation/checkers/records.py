@@ -37,6 +37,9 @@ def kept_files(record):
         folders += filter(None, (record.layout.dictionaries, record.layout.blocks))
     if record.warm_start:
         folders.append(record.warm_start.rows)
+    if record.lists and not (record.spec.change and record.state in ENDED):
+        folders.append(record.lists)
+    folders += record.quotes
     files = {upload.name: upload.stored for upload in record.uploads if record.state not in FINISHED}
     return files | {name: stored for folder in folders for name, stored in folder_files(folder).items()}
 
@@ -76,6 +79,8 @@ class RecordChecker:
             return
         self._check_succession(old, record)
         self._note_lost_versions(old)
+        if record.lists and record.lists.path != (old.lists and old.lists.path):
+            self._check_durable(record.lists, "a job's file of lists")
         working = [each for each in self._records.values() if each.state in ("loading", "running")]
         at_once = sum(each.term == record.term for each in working)
         self.most_at_once = max(self.most_at_once, at_once)
@@ -181,7 +186,8 @@ class RecordChecker:
             if not all(stored.size for stored in record.layout.blocks.files):
                 self._complain("loading: the job is loaded, and a block has no copy")
         warm = folder_files(record.warm_start.rows) if record.warm_start else {}
-        for name in blocks | folder_files(record.layout.dictionaries) | warm:
+        lists = folder_files(record.lists) if record.lists else {}
+        for name in blocks | folder_files(record.layout.dictionaries) | warm | lists:
             if len({file.place.machine for file in self._written[name]}) < promised:
                 self._complain(f"loading: the job is loaded, and {name} is on fewer than {promised} machines")
 

@@ -30,6 +30,8 @@ def version_files(record, manifest):
 def is_stalled_for_good(world, record, without):
     """Whether the job says that it is stalled, and indeed every copy of something it needs is gone."""
     needed = {upload.name: upload.stored for upload in record.uploads}
+    if record.lists:
+        needed |= folder_files(record.lists)
     if record.latest:
         needed |= version_files(record, record.latest)
     elif record.layout:

@@ -121,12 +121,7 @@ def is_read_alike(
                     "seem to be missing; compare with a fit that has this filter, or omit it"
                 )
         elif not earlier and own.filter in (applied or ()):  # The dataset lacks the rows that it took.
-            if (
-                own.filter.keeps
-                or own.filter.labels
-                or own.filter.is_veiled
-                or not _spares(result, own.filter, by)
-            ):
+            if own.filter.keeps or own.filter.labels or not _spares(result, own.filter, by):
                 raise InputError(
                     f"{where} was fitted without {own}, which the dataset has and which may take much of "
                     f"that result's input; compare with a fit that has this filter, or {_CONSENT}"

@@ -1,6 +1,5 @@
 """Rows that a cluster keeps, so that later fits need not read their files again."""
 
-import contextlib
 from collections.abc import Callable, Iterable, Mapping
 from datetime import date
 from typing import Any, Unpack
@@ -16,16 +15,15 @@ from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.options import Location, Options, checked, checked_date, with_list_read
 from elastic_cp.client.status import OnStatus
 from elastic_cp.client.tables import as_paths
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError, LargeDrop, Stalled
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, LargeDrop
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset, name_filters
+from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset
+from elastic_cp.protocol.access.windows import until_whole
 from elastic_cp.protocol.core import drops
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRecord, checked_name, named_by
-from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import Spec
-from elastic_cp.tensor import veiling
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import erasures, unlisting
@@ -110,18 +108,10 @@ class Dataset:
         with as_paths(data) as paths:
             if named_by(tuple(paths)):
                 raise InputError("a dataset is made from files or tables, and not from another dataset")
-            spec = self._spec(change, veiling.veiled(given := InputOptions.for_new_job(values)))
+            spec = self._spec(change, InputOptions.for_new_job(values))
             spec = replace(spec, inputs=tuple(paths), notes={"from_memory": "yes"} if is_table else {})
             job = self._submit(replace(spec, **party), is_table or upload, stall_timeout)
-        try:
-            changed = _outcome(job, stall_timeout, on_status)
-        except InputError as error:
-            error.args = (veiling.unveiled(str(error), given),)
-            raise
-        if spec.options != given:
-            with contextlib.suppress(LedgerUnavailable, Stalled):  # The add is in all the same.
-                self._run(name_filters(self._control, self.name, given.where))
-        return changed
+        return _outcome(job, stall_timeout, on_status)
 
     def drop(
         self,
@@ -180,7 +170,10 @@ class Dataset:
             (name, erasures.digests(own, record.salt, as_listed[name], are_exact=exact_labels))
             for name, own in lists.items()
         )
-        unlisted = unlisting.digests(lists, record.options, record.salt)
+        unlisted = ""
+        if record.options.where or record.options.leave_out:
+            options = self._run(until_whole(self._control, record, stall_timeout)).options
+            unlisted = unlisting.digests(lists, options, record.salt)
         try:
             change = Change(dataset=self.name, erases=erases, salt=record.salt, dry_run=dry_run)
             return self._change(change, stall_timeout, on_status, unlisted=unlisted)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import threading
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Never
@@ -25,10 +25,11 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import tracing
 from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, NO_COORDINATOR, PROGRESS_TIMEOUT_S, Control
 from elastic_cp.protocol.access.exporting import keep_connected
+from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import distance
-from elastic_cp.protocol.core.ports import LedgerUnavailable
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import abandon, every, first, now
 from elastic_cp.protocol.jobs.messages import Progress
@@ -68,7 +69,7 @@ class Job:
         return history_of(self._record())
 
     def logs(self) -> list[Event]:
-        return events_of(self._record())
+        return events_of(self._run(with_quotes(self._control, self._record())))
 
     def trace(self, out: Location) -> list[str]:
         """Writes the job's timeline as JSON that Perfetto opens. Returns the nodes that did not answer."""
@@ -280,7 +281,16 @@ async def look_at_all(control: Control) -> list[Status]:
 
 
 async def _statuses(control: Control, records: Collection[JobRecord], due_at: float) -> list[Status]:
-    return await every(status_of(control, each, insists=True, timeout_s=due_at - now()) for each in records)
+    """The nodes are listed once, for the reasons of all that have failed."""
+    alive = (
+        await control.alive() if any(each.ended and _has_quoted_reason(each) for each in records) else None
+    )
+    look = partial(status_of, control, insists=True, alive=alive)
+    return await every(look(each, timeout_s=due_at - now()) for each in records)
+
+
+def _has_quoted_reason(record: JobRecord) -> bool:
+    return any(event.quote and event.text == f"{record.state}: {record.reason}" for event in record.events)
 
 
 def _fit_seconds(record: JobRecord, now_s: float) -> float:
@@ -295,11 +305,14 @@ async def status_of(
     insists: bool = False,
     patient: bool = False,
     timeout_s: float = PROGRESS_TIMEOUT_S,
+    alive: Sequence[Member] | None = None,
 ) -> Status:
     """For a queued job, `insists` waits for its coordinator, whose absence is then a stall.
 
     `patient` waits for silent nodes, to learn whether any is left to start it.
     """
+    if _has_quoted_reason(record):
+        record = await with_quotes(control, record, QUOTES_TIMEOUT_S if record.ended else _ROLL_CALL_S, alive)
     assert record.spec is not None
     saved = versions[-1] if (versions := record.versions) else None
     status = Status(

@@ -22,6 +22,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.search.continuing import CUT_SHORT, Earlier
 from elastic_cp.protocol.access import numbering
 from elastic_cp.protocol.access.sifting import LET_GO_NOTE
+from elastic_cp.protocol.core.label_files import ORIGIN_NOTE
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.tensor.days.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -30,7 +31,7 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import precedence
 
-_NOTE, _RELISTED = "warm_start", "relisted"
+_NOTE, _RELISTED = ORIGIN_NOTE, "relisted"
 
 
 def continued(earlier: ResultFolder, options: Options) -> Options:

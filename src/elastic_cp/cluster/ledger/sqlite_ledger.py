@@ -5,9 +5,6 @@ nearly all its time in fsync. So commits are not synced under that lock. Instead
 revision, as its writer or as a reader, before syncing the write-ahead log that holds it. If the lock is held
 all the same and nothing is written for BUSY_S, the ledger goes on in another file (`sqlite_files.py`).
 
-Replaced values may name erased riders, and the log would keep them until it is reused. So where there are
-datasets, a writer empties it now and then. Freed pages are overwritten.
-
 Only a write can delete a job, and so make room on a full disk. A file keeps room for the log until then.
 """
 
@@ -16,7 +13,6 @@ import contextlib
 import os
 import shutil
 import sqlite3
-import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -31,14 +27,10 @@ T = TypeVar("T")
 
 BUSY_S = 10.0
 CHECKPOINT_PAGES = 1000
-EMPTY_LOG_EVERY_S = 10.0
 KEPT_LOG_BYTES = 16 << 20
 """The log grows for as long as a reader is paused, and by default never shrinks again."""
 RESERVE_BYTES = 8 << 20
 """Twice CHECKPOINT_PAGES, after which the log is reused."""
-_LOG_BYTES = 5 << 20
-"""A little over CHECKPOINT_PAGES. An emptied log keeps this room, lest another program take it."""
-_DATASETS = "datasets/"
 _HAS_PREFIX = "key >= ? AND substr(key, 1, length(?)) = ?"
 
 
@@ -62,37 +54,6 @@ def keep_room(path: Path) -> None:
     with contextlib.suppress(OSError):
         if not _reserve(path).exists() and shutil.disk_usage(path).free > 2 * RESERVE_BYTES:
             files.write_durably(_reserve(path), os.urandom(RESERVE_BYTES))  # No file system compresses it.
-
-
-def empty_log(path: Path) -> None:
-    """Of a ledger that may get no further write."""
-    with contextlib.suppress(sqlite3.DatabaseError, OSError):
-        if _has_room(path):
-            file = sqlite_files.present(path, BUSY_S)
-            with contextlib.closing(sqlite_files.connect(file, BUSY_S)) as database:
-                _empty_log(database, file, 0.0)
-
-
-def _empty_log(database: sqlite3.Connection, file: Path, every_s: float) -> None:
-    """It waits for nobody, and syncs before taking the write lock. On a full disk it does nothing."""
-    path = sqlite_files.checkpoint_lock(file)
-    if abs(time.time() - path.stat().st_mtime) < every_s or not _has_room(file):
-        return
-    if not database.execute(f"SELECT 1 FROM entries WHERE {_HAS_PREFIX} LIMIT 1", [_DATASETS] * 3).fetchall():
-        return
-    lock = files.open_lock(path)
-    try:
-        if not files.try_lock(lock):
-            return
-        database.execute("PRAGMA busy_timeout = 0")
-        _, frames, moved = database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
-        if moved == frames:
-            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-            files.set_aside(Path(f"{file.resolve()}-wal"), _LOG_BYTES)
-        os.utime(lock)
-    finally:
-        os.close(lock)
-        database.execute(f"PRAGMA busy_timeout = {int(1000 * BUSY_S)}")
 
 
 def _has_room(path: Path) -> bool:
@@ -135,10 +96,7 @@ class SqliteLedger:
         return {key: entry.revision for key, entry in entries.items()}
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        written = await self._off_loop(lambda: self._swap(key, revision, value))
-        with contextlib.suppress(RuntimeError):  # It has been closed meanwhile.
-            self._thread.submit(self._empty_log_if_due)
-        return written
+        return await self._off_loop(lambda: self._swap(key, revision, value))
 
     async def close(self) -> None:
         with contextlib.suppress(RuntimeError):  # An interpreter that exits has ended the thread already.
@@ -172,11 +130,6 @@ class SqliteLedger:
                     return revision + 1 if is_written else None
             if is_written:
                 raise LedgerUnavailable(f"the ledger moved on during a write of {key}; it may have landed")
-
-    def _empty_log_if_due(self) -> None:
-        """Nobody waits for it, and a later write tries again if it fails."""
-        if self._database and not sqlite_files.is_sealed(self._file):
-            _empty_log(self._database, self._file, EMPTY_LOG_EVERY_S)
 
     def _write(self, database: sqlite3.Connection, key: str, revision: int, value: bytes) -> bool:
         before = database.execute("PRAGMA data_version").fetchone()
@@ -237,7 +190,7 @@ class SqliteLedger:
             self._file, self._durable = sqlite_files.present(self._path, BUSY_S), {}
             database = sqlite_files.connect(self._file, BUSY_S)
             database.execute("PRAGMA synchronous = NORMAL")  # Syncs checkpoints, but not commits.
-            database.execute("PRAGMA secure_delete = ON")
+            database.execute("PRAGMA secure_delete = ON")  # Earlier releases' values had labels.
             database.execute("PRAGMA cache_size = -256")  # In KiB. There may be 1,000 such caches.
             database.execute(f"PRAGMA journal_size_limit = {KEPT_LOG_BYTES}")
             self._database = database

@@ -1,6 +1,7 @@
 """A node's log. It lies on the data disk, which may hang, so a thread of its own writes it.
 
-While that thread is stuck, lines are kept up to a limit and then dropped.
+While that thread is stuck, lines are kept up to a limit and then dropped. No line may quote the input, since
+no erasure reaches a log. So an exception shows with its type and its stack, but without its text.
 """
 
 import contextlib
@@ -8,6 +9,7 @@ import logging
 import logging.handlers
 import queue
 import threading
+import traceback
 from pathlib import Path
 
 LOG_BYTES = 2 << 20
@@ -39,15 +41,31 @@ class DetachedHandler(logging.handlers.QueueHandler):
             written.set()
 
 
+class Formatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        if not (record.exc_info and (error := record.exc_info[1])):
+            return super().format(record)
+        plain = logging.makeLogRecord(vars(record) | {"exc_info": None, "exc_text": None})
+        headline = super().format(plain).partition("\n")[0]  # asyncio adds the task, with its exception.
+        return "\n".join([headline, *_without_text(error, set())])
+
+
+def _without_text(error: BaseException, seen: set[int]) -> list[str]:
+    seen.add(id(error))
+    cause = error.__cause__ or (None if error.__suppress_context__ else error.__context__)
+    causes = [cause, *(error.exceptions if isinstance(error, BaseExceptionGroup) else ())]
+    lines = [line for each in causes if each and id(each) not in seen for line in _without_text(each, seen)]
+    stack = "".join(traceback.format_tb(error.__traceback__))
+    text = f": {error}" if isinstance(error, OSError) and error.errno else ""
+    return [*lines, f"Traceback (most recent call last):\n{stack}{type(error).__name__}{text}"]
+
+
 def log_to(path: Path) -> None:
     file = logging.handlers.RotatingFileHandler(
         path, maxBytes=LOG_BYTES, backupCount=1, encoding="utf-8", errors="backslashreplace"
     )
-    logging.basicConfig(
-        level=logging.INFO,
-        format="%(asctime)s %(levelname)s %(name)s: %(message)s",
-        handlers=[DetachedHandler(file)],
-        force=True,
-    )
+    handler = DetachedHandler(file)
+    handler.setFormatter(Formatter("%(asctime)s %(levelname)s %(name)s: %(message)s"))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)
     logging.raiseExceptions = False  # A full disk must not turn every line into a traceback on stderr.

@@ -1,6 +1,5 @@
 """Private folders, durable files and locks, as blocking calls."""
 
-import ctypes
 import errno
 import fcntl
 import os
@@ -53,16 +52,6 @@ def write_temporary(folder: Path, data: bytes | memoryview, writers: int = 1, re
 def write_durably(path: Path, data: bytes | memoryview) -> None:
     write_temporary(path.parent, data).replace(path)
     sync(path.parent)
-
-
-def set_aside(path: Path, size: int) -> bool:
-    """Gives the file room to grow to `size`, if its file system can, and changes none of its bytes.
-
-    `os.posix_fallocate` may write instead, which is not safe beside another writer.
-    """
-    keep_size = 1
-    with path.open("r+b") as file:
-        return not ctypes.CDLL(None).fallocate(file.fileno(), keep_size, *map(ctypes.c_int64, (0, size)))
 
 
 def open_lock(path: Path) -> int:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from elastic_cp import submissions
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.protocol.access.uploading import Uploader
-from elastic_cp.protocol.core import bounds, distance, placement
+from elastic_cp.protocol.core import bounds, distance, label_files, placement
 from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import (
@@ -108,8 +108,8 @@ class Control:
                     f"{file.path}: its {file.size:,} bytes are over the 1 GiB that can be sent to the nodes; "
                     "split it, or let them read it from one of the cluster's data folders"
                 )
-        # Each upload also gets a checksum and its holders' names. The outages have their own bound.
-        given = replace(spec, options=replace(spec.options, unknown=None)), uploads
+        # Each upload also gets a checksum and its holders' names.
+        given = (bare := label_files.bare_spec(spec)), uploads
         if len(encode(given)) + UPLOAD_ENTRY_BYTES * len(uploads) > bounds.SUBMITTED_BYTES:
             raise InputError(
                 f"the names of {max(len(uploads), len(spec.inputs)):,} files are more than the ledger holds "
@@ -117,14 +117,14 @@ class Control:
             )
         submitted_at = self.wall_clock()
         job = new_job_id(submitted_at)
-        sending = bool(uploads or warm_start)
-        record = JobRecord(id=job, submitted_at=submitted_at, spec=spec, uploading=sending)
+        sending = bool(uploads or warm_start or label_files.JobLists.of(spec))
+        record = JobRecord(id=job, submitted_at=submitted_at, spec=bare, uploading=sending)
         await self.registry.create_job(self._noted(record, "submitted"), lambda: submissions.begun(job))
         if sending:
             complete = None
             try:
                 watches = self._show_life(job), self._notice_deletion(job)
-                complete = await first(self._send_files(job, uploads, warm_start), *watches)
+                complete = await first(self._send_files(job, spec, uploads, warm_start), *watches)
                 await self.registry.update_job(job, lambda record: complete(_existing(job, record)))
             except Stalled:
                 if complete is None:  # It can never run. If the ledger is away, the leader deletes it later.
@@ -325,6 +325,7 @@ class Control:
     async def _send_files(
         self,
         job: str,
+        spec: Spec,
         files: Sequence[InputFile],
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
     ) -> Callable[[JobRecord], JobRecord]:
@@ -333,9 +334,10 @@ class Control:
         uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s, self._on_stall)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start) if warm_start else None
+        lists = await uploader.send_lists(job, spec) if label_files.JobLists.of(spec) else None
 
         def complete(old: JobRecord) -> JobRecord:
-            new = replace(old, uploading=False, uploads=uploads, warm_start=warm)
+            new = replace(old, uploading=False, uploads=uploads, warm_start=warm, lists=lists)
             return new.given_up(old.state, old.reason) if old.ended else new
 
         return complete

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -15,8 +14,6 @@ from elastic_cp.protocol.core.tasks import both, now
 from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.storage.counting import counted
 from elastic_cp.protocol.storage.inventory import Inventory
-from elastic_cp.tensor import veiling
-from elastic_cp.tensor.source import Filter
 
 READERS_BEGIN_WITHIN_S, LOOK_EVERY_S = 60.0, 0.1
 
@@ -55,19 +52,6 @@ async def delete_dataset(control: Control, name: str) -> None:
                 await control.cancel(job.id)
     await _until_readers_have_begun(control, name)
     await control.registry.update_dataset(name, lambda record: _existing(name, record).emptied())
-
-
-async def name_filters(control: Control, name: str, given: Sequence[Filter]) -> None:
-    """After an add that was `given` them. An erasure may have taken a label, so then they stay unnamed."""
-
-    def named(record: DatasetRecord) -> DatasetRecord:
-        if record.schema is None or record.erased_in:
-            return record
-        where = veiling.named(record.options.where, given, record.schema.modes[record.long_mode])
-        is_news = where != record.options.where
-        return replace(record, options=replace(record.options, where=where)) if is_news else record
-
-    await control.registry.update_dataset(name, named)
 
 
 async def _until_readers_have_begun(control: Control, name: str) -> None:

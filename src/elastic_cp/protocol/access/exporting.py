@@ -16,6 +16,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
 from elastic_cp.protocol.access.fetching import ExportStalled as ExportStalled
+from elastic_cp.protocol.access.label_files import with_lists, with_quotes
 from elastic_cp.protocol.access.numbering import kept_order
 from elastic_cp.protocol.access.parts import Files, Parts
 from elastic_cp.protocol.access.patience import Patience
@@ -117,11 +118,13 @@ async def _export(
             await rendering.until_short_modes_written()
             await destination.describe(exported)
 
-        order = await kept_order(control, record, manifest, patience)
+        whole = await with_quotes(control, await with_lists(control, record, patience))
+        assert whole.layout is not None
+        order = await kept_order(control, whole, manifest, patience)
         parts = Parts(
             control, layout, manifest.shards, manifest.norms, order, destination.omit, destination.staging
         )
-        exported = Exported(record, layout, manifest, parts.weights, outcome == "converged", parts.order)
+        exported = Exported(whole, whole.layout, manifest, parts.weights, outcome == "converged", parts.order)
         rendering = _Rendering(control, job, manifest.version, parts, destination, patience)
         await both(rendering.run(), describe())
         return exported

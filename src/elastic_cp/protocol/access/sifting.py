@@ -32,7 +32,7 @@ async def without_erased(
     assert dataset.schema
     if not (rows or spec.options.unknown or any(own.labels for own in spec.options.where)):
         return spec, rows
-    if spec.options.unknown and dataset.options.unknown:  # The ledger need not hold its outages twice.
+    if spec.options.unknown and dataset.options.unknown:  # The job need not hold them twice.
         given, first_day = spec.options.unknown, day_of(dataset.before or date.min)
         if may_have_ended(given.rows(), first_day).any():
             spec = replace(spec, notes=spec.notes | {LET_GO_NOTE: _LET_GO})

@@ -1,4 +1,4 @@
-"""A client's side of an upload: input that the nodes cannot see, and a warm start's rows."""
+"""A client's side of an upload: input that the nodes cannot see, a warm start's rows, and a job's lists."""
 
 import asyncio
 import functools
@@ -9,9 +9,9 @@ from pathlib import Path
 
 from elastic_cp.errors import ElasticError, Stalled
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import label_files, packing, placement
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused, Unreachable
-from elastic_cp.protocol.core.records import Upload, WarmStart
+from elastic_cp.protocol.core.records import Spec, Upload, WarmStart
 from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Scope, first, now
@@ -83,6 +83,10 @@ class Uploader:
         path = f"{job}/warm"
         stored = await self._send(f"{path}/0", packing.pack(dict(rows)))
         return WarmStart(tuple(modes), Folder(path, (stored,)))
+
+    async def send_lists(self, job: str, spec: Spec) -> Folder:
+        path = f"{job}/{label_files.folder_name(label_files.LISTS, spec)}"
+        return Folder(path, (await self._send(f"{path}/0", label_files.pack(label_files.JobLists.of(spec))),))
 
     async def _send(self, name: str, data: Array) -> Stored:
         turn, stall = self._start + self._sent_bytes // BYTES_A_TURN, _Stall()

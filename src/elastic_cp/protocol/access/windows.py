@@ -15,7 +15,7 @@ from elastic_cp.errors import Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import label_files, packing
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile, awaiting_reopen
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Unreachable
@@ -50,11 +50,12 @@ async def find_window(control: Control, name: str, given: InputOptions) -> Found
     """Raises Unreachable if no running node has one of its files."""
     await _until_ready(control, name)
     record, _ = existing(name, await control.registry.dataset(name))
-    stored = await read_whole(control, record.outages, Unknown) if record.outages else record.options.unknown
-    inputs, options = window_of(name, replace(record, options=replace(record.options, unknown=stored)), given)
+    inputs, options = window_of(name, record := await with_lists(control, record), given)
     files = [file for own in tile_files(inputs.sources) for file in own.named()]
     inventory = await _find(control, files)
     holders = {file.name: inventory.of(file.name) for file in files}
+    assert inputs.dataset is not None
+    inputs = replace(inputs, dataset=replace(inputs.dataset, options=replace(record.options, unknown=None)))
     return FoundWindow(record, readable(inputs, inventory), options, holders)
 
 
@@ -70,9 +71,36 @@ async def _until_ready(control: Control, name: str) -> None:
         await asyncio.sleep(ASK_AGAIN_S)
 
 
+async def with_lists(control: Control, record: DatasetRecord) -> DatasetRecord:
+    """The whole record of a bare one. Raises Unreachable if no running node has its lists."""
+    options = record.options
+    if record.lists:
+        options = label_files.unpack(await _read(control, record.lists), label_files.Lists).put_in(options)
+    if record.outages:
+        options = replace(options, unknown=await read_whole(control, record.outages, Unknown))
+    return replace(record, options=options)
+
+
+async def until_whole(control: Control, record: DatasetRecord, timeout_s: float) -> DatasetRecord:
+    """As `with_lists`, but it waits for their holders, and takes any later version."""
+    deadline = now() + timeout_s
+    while True:
+        try:
+            return await with_lists(control, record)
+        except Unreachable as error:
+            if now() > deadline:
+                raise Stalled(str(error)) from None
+        await asyncio.sleep(ASK_AGAIN_S)
+        record, _ = existing(record.name, await control.registry.dataset(record.name))
+
+
 async def read_whole(control: Control, file: Named, kind: type[T]) -> T:
+    return packing.unpack(await _read(control, file), kind)
+
+
+async def _read(control: Control, file: Named) -> Array:
     holders = {file.name: (await _find(control, [file])).of(file.name)}
-    return await WindowReader(control, holders).whole(file, kind)
+    return await WindowReader(control, holders).packed(file)
 
 
 async def _find(control: Control, files: Sequence[Named]) -> Inventory:
@@ -100,9 +128,11 @@ class WindowReader:
         return (await self.whole(tiles.cancelled, Cancelled)).rows() if tiles.cancelled else NO_ROWS
 
     async def whole(self, file: Named, kind: type[T]) -> T:
+        return packing.unpack(await self.packed(file), kind)
+
+    async def packed(self, file: Named) -> Array:
         request = Get(file.name, checksum := file.stored.checksum)
-        data = await self._from_any(file, request, lambda data: packing.checksum(data) == checksum)
-        return packing.unpack(data, kind)
+        return await self._from_any(file, request, lambda data: packing.checksum(data) == checksum)
 
     async def _from_any(
         self, file: Named, request: Get | GetParts, is_sound: Callable[[Array], bool]

@@ -75,9 +75,12 @@ class Changing:
             raise Recover
         if not view.spec.inputs:
             existing(change.dataset, await current(view.cluster.registry, change.dataset))
-        changing = cls(view, change, dataset := await claims.claim(view, change.dataset))
-        if not claims.committed(dataset, view.epoch.job):
-            await changing._look()
+        if claims.committed(dataset := await claims.claim(view, change.dataset), view.epoch.job):
+            return cls(view, change, dataset)
+        if undone.REPEATS_NOTE in view.spec.notes:  # It takes its digests from this dataset's receipts.
+            change = replace(change, salt=dataset.salt)
+        changing = cls(view, change, await lists.opened(view, dataset))
+        await changing._look()
         return changing
 
     async def finish(self) -> None:
@@ -150,6 +153,7 @@ class Changing:
         view = self._view
         listings = await saved_records.list_disks(view.down, view.cluster.members, self._dataset.id)
         found = await undone.find(view.cluster, self._dataset, listings)
+        view.spec = replace(view.spec, options=replace(view.spec.options, unlisted=found.unlisted))
         return await self._compute(lambda: receipts.joined(erased, found.erased))
 
     def _erases(self) -> bool:
@@ -209,18 +213,16 @@ class Changing:
             seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
         seen = incomplete.after_an_add(seen, unsent.seen, plan.first_day)
         seen |= Seen(users=filtered_users.for_a_dataset(unsent.seen.users))
-        with_lists = await lists.saved(view, dataset, await self._options_after(columns))
         new = replace(
             rereading.after(
                 kept, {*recognized.again.values()}, plan.first_day, max(own.dropped_from for own in counts)
             ),
             schema=_with_clocks(columns, dataset.schema, replies),
             long_mode=grid.slice_mode,
-            options=with_lists.options,
+            options=(await self._options_after(columns)).options,
             seen=seen,
             tile_files=tuple(files),
             sample=None,
-            outages=with_lists.outages,
             salt=plan.salt,
             rows_by_day=writing.rows_by_day(kept, plan, replies),
             before=before,
@@ -264,6 +266,7 @@ class Changing:
         if self._change.dry_run:
             return replace(changed, version=dataset.version), self._claimed
         new = erasing.with_rows_counted(dataset, new, self._change, changed)
+        new = await lists.saved(view, self._claimed, new)
         await _await_third_copies(view, dataset.claim_folder)
         await claims.commit(view, self._claimed, new, changed)
         return changed, new

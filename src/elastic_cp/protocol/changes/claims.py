@@ -5,7 +5,8 @@ from datetime import timedelta
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import later_versions
+from elastic_cp.protocol.changes import later_versions, lists
+from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord, State
@@ -95,6 +96,8 @@ async def claim(view: View, name: str) -> DatasetRecord:
 
 
 async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
+    if new.options is not claimed.options and label_files.has_labels(new.options):
+        new = await lists.saved(view, claimed, new)
     earlier = {each.name for each in claimed.current_files()}
     saved = NewFiles(
         view, {each.name: each.stored for each in new.current_files() if each.name not in earlier}

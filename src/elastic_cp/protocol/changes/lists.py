@@ -7,18 +7,17 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.label_files import Lists
+from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.stored import Named
-from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.windows.versions import with_outages
+from elastic_cp.protocol.epochs.view import Hindrance, View
+from elastic_cp.protocol.windows.versions import with_lists
 from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.source import InputOptions, Schema, Seen
 from elastic_cp.tensor.stored import precedence, unlisting
 from elastic_cp.tensor.stored.pruning import Pruner
-
-MOST_RECORDED_BYTES = 32_768
-"""A longer list of outages lies in a file of the version."""
 
 
 class Kept(NamedTuple):
@@ -30,14 +29,23 @@ class Kept(NamedTuple):
         return precedence.adds_facts(self.options, self.stored)
 
 
+async def opened(view: View, dataset: DatasetRecord) -> DatasetRecord:
+    """The whole record. A change that can leave the lists as they are goes on without them if it must."""
+    try:
+        return await with_lists(view, dataset)
+    except (Hindrance, Refused):
+        if _must_rewrite(view, dataset):
+            raise
+        return dataset
+
+
 async def kept(
     view: View, dataset: DatasetRecord, columns: Schema, before: date | None, erased: Mapping[str, bytes]
 ) -> Kept:
     """`erased` has all the digests, by column."""
     spec, stored = view.spec, dataset.options
-    if dataset.outages and not _may_write(view, dataset):
+    if label_files.lacks_labels(stored) or (stored.unknown and stored.unknown.packed is None):
         return Kept(stored, replace(stored, dated_by=stored.dated_by or spec.options.dated_by))
-    stored = (await with_outages(view, dataset)).options
 
     def after() -> InputOptions:
         own = precedence.options_to_keep(spec.options, stored, columns) if spec.inputs else stored
@@ -66,20 +74,41 @@ def with_dates_left_out(dataset: DatasetRecord, seen: Seen) -> DatasetRecord:
     return replace(dataset, options=replace(options, closed=closed, emptied=tuple(emptied)))
 
 
-async def saved(view: View, dataset: DatasetRecord, new: Kept) -> DatasetRecord:
-    """With the new options, and the file of their outages."""
-    if (unknown := new.options.unknown) == new.stored.unknown and dataset.outages:
-        return replace(dataset, options=replace(new.options, unknown=dataset.options.unknown))
-    is_long = unknown and len(unknown.packed or "") > MOST_RECORDED_BYTES
-    if not (unknown and is_long and _may_write(view, dataset)):
-        return replace(dataset, options=new.options, outages=None)
-    name = f"{dataset.claim_folder}/outages"
-    stored = await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packing.pack(unknown)))
-    options = replace(new.options, unknown=replace(unknown, packed=None))
-    return replace(dataset, options=options, outages=Named(name, stored))
+async def saved(view: View, old: DatasetRecord, new: DatasetRecord) -> DatasetRecord:
+    """The bare record of the next version. Its lists get a new file if they differ from those of `old`."""
+    if label_files.lacks_labels(new.options):
+        return new
+    if (own := Lists.of(new.options)) == Lists():
+        return replace(new, lists=None, outages=None)
+    if own == Lists.of(old.options) and old.lists and not old.outages:
+        return replace(new, options=label_files.bare(new.options))
+    if (own.unknown and own.unknown.packed is None) or (
+        own == Lists.of(old.options) and not _must_rewrite(view, old)
+    ):
+        return _with_the_old_lists(old, new)
+    name, data = (
+        f"{old.claim_folder}/lists",
+        await view.cluster.host.threads.quick(lambda: label_files.pack(own)),
+    )
+    try:
+        stored = await view.call(view.workers[0], m.SaveNotes(view.epoch, name, data))
+    except Refused as refusal:
+        if refusal.code != "disk" or _must_rewrite(view, old):
+            raise
+        return _with_the_old_lists(old, new)
+    return replace(new, options=label_files.bare(new.options), lists=Named(name, stored), outages=None)
 
 
-def _may_write(view: View, dataset: DatasetRecord) -> bool:
+def _with_the_old_lists(old: DatasetRecord, new: DatasetRecord) -> DatasetRecord:
+    """As the ledger has them."""
+    options = Lists.of(old.options).put_in(new.options)
+    options = label_files.bare(options) if old.lists else options
+    if old.outages and options.unknown:
+        options = replace(options, unknown=replace(options.unknown, packed=None))
+    return replace(new, options=options)
+
+
+def _must_rewrite(view: View, dataset: DatasetRecord) -> bool:
     """A drop must work on full disks. It leaves a file for the next add to prune, unless that names ids."""
     if view.spec.inputs or (view.spec.change and view.spec.change.erases):
         return True

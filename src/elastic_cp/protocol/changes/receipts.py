@@ -22,14 +22,14 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from elastic_cp.protocol.changes.notes import Notes
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import label_files, packing
 from elastic_cp.protocol.core.backup_folders import RECEIPTS
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import Signal, few_at_a_time, first, now
 from elastic_cp.protocol.epochs.view import Cluster, Hindrance, View
-from elastic_cp.protocol.storage import saved_records
+from elastic_cp.protocol.storage import saved_records, small_files
 from elastic_cp.protocol.storage.messages import Copy, Located, Put
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, SLOW_COPY_S
 from elastic_cp.protocol.storage.saved_records import TIMEOUT_S, Listings
@@ -127,8 +127,11 @@ async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, list
     has_notes.sort(key=lambda node: node.id == me.id)
     source = Located(notes.name, notes.stored.checksum, tuple(node.address for node in has_notes))
     makers = list(dict.fromkeys([*(node for node in has_notes if node in usable), *usable]))
-    for node in makers[: saved_records.MOST_TRIES] if name is None and has_notes else ():
-        asked = MakeReceipt(node.incarnation, folder, stem, source, record.options.unlisted)
+    unlisted = await _unlisted(cluster, caller, record) if name is None and has_notes else None
+    for node in makers[: saved_records.MOST_TRIES]:
+        if unlisted is None:
+            break
+        asked = MakeReceipt(node.incarnation, folder, stem, source, unlisted)
         if name := await cluster.members.while_alive(node, ask(caller, node.address, asked, TIMEOUT_S)):
             holders.append(node)
             break
@@ -164,6 +167,14 @@ async def hand_out(cluster: Cluster, caller: Caller, record: DatasetRecord, list
 
     await first(few_at_a_time(map(serve, wanting.values()), SENT_AT_ONCE), lose_patience())
     return len(served)
+
+
+async def _unlisted(cluster: Cluster, caller: Caller, record: DatasetRecord) -> str | None:
+    """None if the dataset's lists are out of reach."""
+    if not (record.options.unlisted == label_files.FILED and (file := record.lists)):
+        return record.options.unlisted
+    data = await small_files.read(caller, cluster.members.alive(), file.name, file.stored, TIMEOUT_S)
+    return None if data is None else label_files.unpack(data, label_files.Lists).unlisted
 
 
 async def hand_on(caller: Caller, record: DatasetRecord, listings: Listings, spared: set[str]) -> None:

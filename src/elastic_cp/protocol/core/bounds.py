@@ -9,7 +9,7 @@ from elastic_cp.protocol.core.records import KEPT_VERSIONS
 VALUE_BYTES = 10_000_000
 """Some releases of etcd cannot replay a write of over 10 MiB, and so would never start again."""
 SUBMITTED_BYTES = 1_500_000
-"""For what the user gives: the paths, the lists of `--leave-out`, and the uploaded files."""
+"""For what the user gives: the paths, and the uploaded files."""
 MOST_OWNERS = 4096
 _LISTED_BYTES = 8_000_000
 """For the blocks and the shards. The rest is for the events, the history and each version's figures."""

@@ -229,8 +229,10 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """In format 3, some labels of the latest file. The next change lets it go."""
     addendum: Named | None = None
     """The erasures that were made while the notes had no sound copy at hand."""
+    lists: Named | None = None
+    """Those of its options, which are bare in the ledger. See `label_files.py`."""
     outages: Named | None = None
-    """A long list of `--unknown`. The options then have only its columns and its count."""
+    """In format 4, a long list of `--unknown`. The next add or erasure moves it to `lists`."""
     salt: bytes = b""
     rows_by_day: dict[int, int] = {}
     before: date | None = None
@@ -333,7 +335,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
 
     def note_files(self) -> list[Named]:
-        return [*filter(None, [self.notes, self.outages, self.addendum, self.sample])]
+        return [*filter(None, [self.notes, self.lists, self.outages, self.addendum, self.sample])]
 
     def current_files(self) -> list[Named]:
         return [*self.note_files(), *(named for each in self.tile_files for named in each.named())]
@@ -370,6 +372,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
             notes=self.notes and fresh(self.notes),
             addendum=self.addendum and fresh(self.addendum),
             sample=self.sample and fresh(self.sample),
+            lists=self.lists and fresh(self.lists),
             outages=self.outages and fresh(self.outages),
             retired=tuple(Retired(fresh(each.file), each.since) for each in self.retired),
         )

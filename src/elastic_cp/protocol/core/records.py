@@ -270,6 +270,8 @@ class Event(msgspec.Struct, frozen=True, array_like=True):
     time: float
     kind: Literal["note", "failure"]
     text: str
+    quote: tuple[str, int] | None = None
+    """The folder and the number of the whole text, if this is a summary. No folder: it could not be saved."""
 
 
 class Phase(msgspec.Struct, frozen=True, array_like=True):
@@ -319,8 +321,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The command's own options, once those of the spec have been completed from a dataset's."""
     timing: Timing | None = None
     """Of a deleted job."""
+    lists: Folder | None = None
+    quotes: tuple[Folder, ...] = ()
+    """Each has one file, with what may name a rider. See `label_files.py`."""
+    is_bare: bool = False
+    """False in a record of format 4 or earlier, until `jobs/migration.py` has moved its labels."""
     has_long_lists: bool = False
-    """Whether a part of its spec has a key of its own in the ledger. See `long_lists.py`."""
+    """In such a record: whether a part of its spec has a key of its own in the ledger."""
     turn: int = 0
     """Its number among the ledger's submissions, since clients' clocks differ. 0 from an earlier release."""
     state: State = "queued"
@@ -474,7 +481,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             found.append(self.layout.blocks)
         if self.warm_start:
             found.append(self.warm_start.rows)
-        return found
+        if self.lists and not (self.ended and self.spec and self.spec.change):  # It is never restarted.
+            found.append(self.lists)
+        return [*found, *self.quotes]
 
     def files(self) -> dict[str, Stored]:
         """Every file that the record keeps, by name."""
@@ -504,7 +513,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def erased(self) -> "JobRecord":
         """What is left of a deleted job."""
         kept = {name: getattr(self, name) for name in ("id", "submitted_at", "turn", "run", "epoch")}
-        kept |= {"has_long_lists": self.has_long_lists, "timing": self.timing}
+        kept |= {"timing": self.timing, "is_bare": self.is_bare}
         if self.spec and self.layout and self.state == "converged":
             settings, problem = self.spec.settings, self.layout.problem
             kind = len(problem.shape), self.ranks, settings.loss, settings.method
@@ -541,7 +550,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, manifests=(*self.manifests, saved), history=history)
 
     def with_event(self, event: Event) -> "JobRecord":
-        return msgspec.structs.replace(self, events=(*self.events[-MOST_EVENTS + 1 :], event))
+        events = (*self.events[-MOST_EVENTS + 1 :], event)
+        quoted = {each.quote[0] for each in events if each.quote}
+        quotes = tuple(folder for folder in self.quotes if folder.path in quoted)
+        return msgspec.structs.replace(self, events=events, quotes=quotes)
 
     def with_phase(self, phase: Phase) -> "JobRecord":
         earlier = self.phases

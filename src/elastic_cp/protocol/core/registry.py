@@ -10,15 +10,15 @@ import contextlib
 import functools
 import secrets
 import zlib
-from collections.abc import Awaitable, Callable
-from typing import Any, Never, TypeAlias, TypeVar, cast
+from collections.abc import Awaitable, Callable, Container
+from typing import Any, Never, TypeAlias, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError, Stalled
 from elastic_cp.model.scalars import as_python
-from elastic_cp.protocol.core import bounds, distance, long_lists
+from elastic_cp.protocol.core import bounds, distance, label_files
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
@@ -41,13 +41,13 @@ REMEMBERED_WRITES = 64
 REMEMBERED_KEYS = 16
 READS_AT_ONCE = 8
 RETRY_S = 0.2
-THIN_PIECE_S = 0.025
 ANSWERS_A_WRITE = 4
 SLOWEST_BYTES_A_SECOND = 10_000
 """A write that keeps up with this may only be crossing a thin link."""
 STALLED_AFTER_S = 2.5
 """A stall must show within 5 s, of which a command may have spent 2 s on a silent leader."""
 SLOWNESS_REMEMBERED_S = 120.0
+_ERASED = Inputs((), Schema(modes=(), value=None))
 _UNREADABLE = (ElasticError, IndexError, ValueError, zlib.error, msgspec.DecodeError)
 
 
@@ -77,6 +77,13 @@ def decode(entry: Entry, kind: type[T]) -> T:
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
 
 
+def _record_or_complaint(entry: Entry, kind: type[T]) -> T | str:
+    try:
+        return decode(entry, kind)
+    except _UNREADABLE as error:
+        return str(error)
+
+
 def _applied_once(change: Callable[[RecordT], RecordT]) -> Callable[[RecordT], RecordT]:
     token = secrets.token_hex(6)
 
@@ -84,7 +91,7 @@ def _applied_once(change: Callable[[RecordT], RecordT]) -> Callable[[RecordT], R
         if token in record.writes or (changed := change(record)) is record:
             return record
         writes = (*record.writes[-REMEMBERED_WRITES + 1 :], token)
-        return replace(changed, serial=record.serial + 1, writes=writes)
+        return _without_new_labels(replace(changed, serial=record.serial + 1, writes=writes), record)
 
     return once
 
@@ -105,12 +112,16 @@ def _key_of(record: JobRecord | DatasetRecord) -> str:
     return f"jobs/{record.id}" if isinstance(record, JobRecord) else f"datasets/{record.name}"
 
 
-async def _in_turn(call: Callable[[str], Awaitable[T]], keys: list[str]) -> list[T]:
-    """One at a time, which leaves room on a thin link. A distant client mostly waits, and so begins more."""
-    at_once, answers = 1 + int(distance.allowance_s()), []
-    for at in range(0, len(keys), at_once):
-        answers += await every(map(call, keys[at : at + at_once]))
-    return answers
+def _without_new_labels(new: RecordT, old: RecordT | None = None) -> RecordT:
+    """Only a record of an earlier format may have any, and only until it is migrated."""
+    if isinstance(new, JobRecord):
+        has_new = new.is_bare and label_files.bare_job(new) != new
+    else:
+        had = isinstance(old, DatasetRecord) and label_files.has_labels(old.options)
+        has_new = label_files.has_labels(new.options) and not had
+    if has_new:
+        raise AssertionError(f"{_key_of(new)} would bring labels into the ledger")
+    return new
 
 
 async def _tell_of_silence(on_stall: OnStall) -> Never:
@@ -128,7 +139,7 @@ class _Write(msgspec.Struct, eq=False):
 
     def holds_up(self, job: str) -> bool:
         kind, *names = self.key.split("/")
-        return kind not in ("jobs", "inputs", "lists") or names[0] == job
+        return kind not in ("jobs", "inputs") or names[0] == job
 
 
 class Registry:
@@ -152,8 +163,6 @@ class Registry:
         """By key, the revision and the value of the latest few writes. The next one then needs no read."""
         self._scanned: dict[str, dict[str, tuple[int, Any]]] = {}
         """By prefix and key, the records with their revisions, as they were when all were last read."""
-        self._lists: dict[str, list[str]] = {}
-        """By job, the long lists of the latest few."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._writes: list[_Write] = []
@@ -204,10 +213,9 @@ class Registry:
         return {record.id: record for record in records}, unreadable
 
     async def create_job(self, record: JobRecord, announce: Callable[[], None] = lambda: None) -> JobRecord:
-        """`announce` is called once the job may come to exist, which its long lists can delay."""
-        numbered = replace(record, turn=await self._swap("turn", int, lambda last: (last or 0) + 1))
-        if await self.add_lists(record):
-            numbered = replace(numbered, has_long_lists=True)
+        """`announce` is called once the job may come to exist."""
+        numbered = _without_new_labels(replace(record, is_bare=True))
+        numbered = replace(numbered, turn=await self._swap("turn", int, lambda last: (last or 0) + 1))
         announce()
         return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or numbered)
 
@@ -235,70 +243,33 @@ class Registry:
 
     async def erase_inputs(self, record: JobRecord) -> None:
         """Of a deleted job. Also where there is no list yet, so that a listing that ends later fixes none."""
-        erased = Inputs((), Schema(modes=(), value=None))
-        for run in range(record.run + 1):
-            await self._swap(
-                f"inputs/{record.id}/{run}", Inputs, lambda found: found if found == erased else erased
-            )
-        if record.has_long_lists:
-            await self.erase_lists(record.id)
+        for key in (f"inputs/{record.id}/{run}" for run in range(record.run + 1)):
+            await self._swap(key, Inputs, lambda found: found if found == _ERASED else _ERASED)
 
-    async def add_lists(self, record: JobRecord) -> bool:
-        """Before a record is written with new options. Returns its `has_long_lists`."""
-        if not (lists := long_lists.of(record)):
-            return record.has_long_lists
-        job = record.id
-        known = await self._retry(lambda: self._read_lists(job)) if record.has_long_lists else []
-        new, pieces = long_lists.as_stored([each for each in lists if each not in known])
+    async def strip_inputs(self, record: JobRecord) -> None:
+        """For the migration. Up to format 4 they had the filters of the job's dataset."""
 
-        async def write(key: str) -> None:
-            self._written[f"lists/{job}/{key}"] = 0, None  # It is new, as a rule, and so needs no read.
-            piece = pieces[key]
-            await self._swap(f"lists/{job}/{key}", str, lambda found: found if found == piece else piece)
+        def bare(found: Inputs | None) -> Inputs:
+            if found and (read := found.dataset) and label_files.has_labels(read.options):
+                return replace(found, dataset=replace(read, options=label_files.bare(read.options)))
+            return found or _ERASED
 
-        await _in_turn(write, list(pieces))
-        stored = await self._swap(f"lists/{job}", list[str], lambda found: long_lists.extended(found, new))
-        if pieces and not stored:  # They have been erased meanwhile.
-            await self._erase_pieces(job)
-        self._lists.pop(job, None)
-        return True
+        for key in (f"inputs/{record.id}/{run}" for run in range(record.run + 1)):
+            if (found := await self._read(key, Inputs)) and bare(found) is not found:
+                await self._swap(key, Inputs, bare)
 
-    async def erase_lists(self, job: str, *, job_stays: bool = False) -> None:
-        """Whoever finds no list at all takes the job for deleted."""
-        self._lists.pop(job, None)
-        left = [""] * job_stays
-        await self._swap(f"lists/{job}", list[str], lambda found: found if found == left else left)
-        await self._erase_pieces(job)
+    async def long_lists(self, job: str) -> tuple[list[str], dict[str, str]]:
+        """For the migration: those of format 4, and their pieces by name."""
+        stored, prefix = await self._read(f"lists/{job}", list[str]), f"lists/{job}/"
+        entries = await self._retry(lambda: self._ledger.scan(prefix))
+        return stored or [], {key.removeprefix(prefix): decode(each, str) for key, each in entries.items()}
 
-    async def _erase_pieces(self, job: str) -> None:
-        for key in await self._retry(lambda: self._ledger.revisions(f"lists/{job}/")):
-            await self._swap(key, str, lambda found: found if found == "" else "")
-
-    async def _read_pieces(self, prefix: str, keys: list[str], small_read_s: float) -> dict[str, str]:
-        """Page by page, unless a piece takes so much longer than a small value that a link must be thin."""
-        began, found = now(), {prefix + key: await self._ledger.read(prefix + key) for key in keys[:1]}
-        if keys[1:] and now() - began - small_read_s < THIN_PIECE_S:
-            found |= await self._ledger.scan(prefix)
-        else:
-            rest = [prefix + key for key in keys[1:]]
-            found |= zip(rest, await _in_turn(self._ledger.read, rest), strict=True)
-        return {key.removeprefix(prefix): decode(each, str) for key, each in found.items() if each}
-
-    async def _read_lists(self, job: str) -> list[str]:
-        """One attempt. Pieces are erased after the entry that names them."""
-        for _ in range(2):
-            began, entry = now(), await self._ledger.read(f"lists/{job}")
-            stored = decode(entry, list[str]) if entry else []
-            pieces = await self._read_pieces(
-                f"lists/{job}/", long_lists.keys_of_pieces(stored), now() - began
-            )
-            if (lists := long_lists.joined(stored, pieces)) is not None:
-                return lists
-        raise ElasticError(f"a list of job {job} is damaged in the ledger")
-
-    async def jobs_with_lists(self) -> set[str]:
-        keys = await self._retry(lambda: self._ledger.revisions("lists/"))
-        return {key.split("/")[1] for key in keys}
+    async def erase_long_lists(self, job: str = "", *, but_of: Container[str] = ()) -> None:
+        """For the migration. By default those of all jobs."""
+        for key in await self._retry(lambda: self._ledger.revisions(f"lists/{job}")):
+            if key.split("/")[1] not in but_of:
+                empty: object = "" if key.count("/") > 1 else []
+                await self._swap(key, object, lambda found: found if found == empty else empty)  # noqa: B023
 
     async def dataset(self, name: str) -> DatasetRecord | None:
         """Also one that has been deleted, or whose first add has not ended."""
@@ -416,30 +387,8 @@ class Registry:
             )
 
     async def _read(self, key: str, kind: type[T]) -> T | None:
-        async def attempt() -> T | None:
-            entry = await self._ledger.read(key)
-            return await self._with_lists(long_lists.put_back, decode(entry, kind)) if entry else None
-
-        return await self._retry(attempt)
-
-    async def _with_lists(self, change: Callable[[JobRecord, list[str]], JobRecord], value: T) -> T:
-        """Any other value than the record of a job with long lists stays as it is."""
-        if not (isinstance(value, JobRecord) and value.has_long_lists and value.spec):
-            return value
-        if (lists := self._lists.pop(value.id, None)) is None or long_lists.are_behind(lists, value):
-            lists = await self._read_lists(value.id)
-        self._lists = dict([*self._lists.items(), (value.id, lists)][-REMEMBERED_KEYS:])
-        return cast(T, change(value, lists))
-
-    async def _record_or_complaint(self, entry: Entry, kind: type[T]) -> T | str:
-        try:
-            if getattr(found := decode(entry, kind), "has_long_lists", False):
-                return await self._retry(lambda: self._with_lists(long_lists.put_back, found))
-            return found
-        except (LedgerUnavailable, Stalled):
-            raise
-        except _UNREADABLE as error:
-            return str(error)
+        entry = await self._retry(lambda: self._ledger.read(key))
+        return decode(entry, kind) if entry else None
 
     async def _read_all(self, prefix: str, kind: type[RecordT]) -> tuple[list[RecordT], dict[str, str]]:
         """Only what has changed is fetched."""
@@ -457,7 +406,7 @@ class Registry:
             entries |= await self._retry(lambda: self._ledger.scan(prefix))
         for key, entry in entries.items():
             if entry:
-                known[key] = entry.revision, await self._record_or_complaint(entry, kind)
+                known[key] = entry.revision, _record_or_complaint(entry, kind)
                 await asyncio.sleep(0)  # A leader must go on answering heartbeats.
         self._scanned[prefix] = known
         unreadable = {
@@ -479,7 +428,7 @@ class Registry:
 
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
         async def write(revision: int, new: T) -> T | None:
-            stored = _bounded(await self._with_lists(long_lists.taken_out, new))
+            stored = _bounded(new)
             pending.sending_s = len(stored) / SLOWEST_BYTES_A_SECOND
             if not (written := await self._ledger.swap(key, revision, stored)):
                 return None
@@ -494,7 +443,7 @@ class Registry:
                     if (new := change(last[1])) is not last[1] and await write(last[0], new):
                         return new
             entry = await self._ledger.read(key)
-            old = await self._with_lists(long_lists.put_back, decode(entry, kind)) if entry else None
+            old = decode(entry, kind) if entry else None
             new = change(old)
             return new if new is old else await write(entry.revision if entry else 0, new)
 
@@ -530,7 +479,11 @@ class Registry:
 
     async def _timed(self, call: Awaitable[T]) -> T:
         began = now()
-        answer, self._failure = await call, ""
+        try:
+            answer, self._failure = await call, ""
+        except LedgerUnavailable:
+            self._written.clear()  # If it has gone back meanwhile, it gives their revisions to other values.
+            raise
         if (took_s := now() - began) >= self.slowness_s:
             self._slowest_s, self._slowest_until = took_s, now() + SLOWNESS_REMEMBERED_S
         return answer

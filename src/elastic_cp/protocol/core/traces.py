@@ -2,12 +2,11 @@
 
 Place                                           It goes
 The dataset's files, its lists and its filters  With the change itself; old files once no job reads them
-An unfinished add's uploads                     When it ends. An erasure is pending until then.
-A change's record: lists, digests and salt      When it has ended. An erasure is pending until then.
-A refused add's message                         When the user deletes the job, which `dataset show` lists
+An unfinished change's uploads and lists        When it ends. An erasure is pending until then.
+A change's quotes, such as its refusal          When the user deletes the job, which `dataset show` lists
 A fit of an earlier version                     Likewise
 A warm start's rows and lists                   Before they are sent. If that was too early, likewise.
-The nodes' logs                                 They get no event that may name a label
+The ledger and the nodes' logs                  They get none. See `label_files.py`.
 """
 
 from collections.abc import Collection
@@ -21,17 +20,6 @@ SIFTED_NOTE = "sifted"
 """In a fit's notes: the version whose erased labels its warm start and its lists are without."""
 
 
-def cleared(job: JobRecord) -> JobRecord:
-    """A change that has ended is never restarted, so it needs no list. Any other is the same object."""
-    if not (job.ended and (spec := job.spec) and (change := spec.change)):
-        return job
-    if not (change.salt or job.said or spec.options.unknown or spec.options.where or spec.options.leave_out):
-        return job
-    change = replace(change, salt=b"", erases=tuple((name, b"") for name, _ in change.erases))
-    options = replace(spec.options, unknown=None, where=(), leave_out=(), unlisted="")
-    return replace(job, spec=replace(spec, change=change, options=options), said=None, has_long_lists=False)
-
-
 def changes_of(name: str, jobs: Collection[JobRecord]) -> list[JobRecord]:
     return [job for job in jobs if job.spec and job.spec.change and job.spec.change.dataset == name]
 
@@ -40,9 +28,13 @@ def awaited(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobReco
     """The changes that may hold a label of the latest erasure, and will let go of it by themselves."""
 
     def may_hold_one(job: JobRecord) -> bool:
-        return job.uploading or (cleared(job) is not job if job.ended else bool(job.uploads))
+        return job.uploading or not (job.ended or (job.is_bare and not job.uploads and not job.lists))
 
-    return list(filter(may_hold_one, _earlier_adds(dataset, jobs)))
+    return [
+        job
+        for job in _before_the_erasure(dataset, jobs)
+        if job.spec and job.spec.inputs and may_hold_one(job)
+    ]
 
 
 def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
@@ -52,7 +44,8 @@ def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRe
         read = job.layout.dataset if job.layout else job.pin if job.ended else None
         return _oldest_held(job, spec, read.version if read else dataset.erased_in) < dataset.erased_in
 
-    refused = {job.id for job in _earlier_adds(dataset, jobs) if job.bad_input}
+    changes = _before_the_erasure(dataset, jobs)
+    refused = {job.id for job in changes if job.quotes or (job.bad_input and not job.is_bare)}
     return [
         job
         for job in jobs
@@ -70,13 +63,8 @@ def _oldest_held(job: JobRecord, spec: Spec, version: int) -> int:
     return min(version, int(spec.notes.get(SIFTED_NOTE, 0 if job.warm_start else version)))
 
 
-def for_the_log(job: JobRecord, event: str) -> str:
-    may_name_one = event.startswith("--unknown") or (job.bad_input and event.startswith("failed"))
-    return f"{event.partition(':')[0]}: see `elastic-cp status {job.id}`" if may_name_one else event
-
-
-def _earlier_adds(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
-    """Those submitted before the latest erasure. If nothing tells when that was, all are.
+def _before_the_erasure(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
+    """The changes that were submitted before the latest. If nothing tells when that was, all are.
 
     An add that uploads lets others pass, so it may commit after an erasure that was submitted later.
     """
@@ -90,8 +78,7 @@ def _earlier_adds(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[J
     # Once the dataset has forgotten the erasure's job, so many changes have passed that the oldest will do.
     known = known or {each.job for each in dataset.changes[:1] if each.version > dataset.erased_in}
     marks = [job for job in jobs if job.id in known]
-    adds = (job for job in changes if job.spec and job.spec.inputs)
-    return [job for job in adds if all(_is_before(job, mark) for mark in marks)]
+    return [job for job in changes if all(_is_before(job, mark) for mark in marks)]
 
 
 def _is_before(one: JobRecord, other: JobRecord) -> bool:

@@ -13,8 +13,10 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import placement, tree
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import label_files, packing, placement, tree
 from elastic_cp.protocol.core.forwarding import Downward, Forwarder
+from elastic_cp.protocol.core.label_files import JobLists
 from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
@@ -25,13 +27,13 @@ from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry, follows
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, beside, both, every, now
 from elastic_cp.protocol.core.timeline import span
-from elastic_cp.protocol.core.traces import for_the_log
 from elastic_cp.protocol.core.watched_disk import DiskWait, GetDiskWait
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
 from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.protocol.storage.last_copies import LastCopies
 from elastic_cp.protocol.storage.messages import Keeper, ListFolders
@@ -55,6 +57,11 @@ log = logging.getLogger(__name__)
 class Stall(Exception):
     """The job cannot go on with the nodes that are alive and the files they hold. The message says why."""
 
+    def __init__(self, reason: str, *, quote: str | None = None) -> None:
+        super().__init__(reason)
+        self.quote = quote
+        """The whole reason, if that may quote the input."""
+
 
 class Hindrance(Stall):
     """A stall that may end unseen, as when a disk is emptied. Only trying again will show."""
@@ -63,6 +70,10 @@ class Hindrance(Stall):
         super().__init__(reason)
         self.sign = sign
         """Returns when there is cause to try again early."""
+
+
+class TooLarge(InputError):
+    """A refusal that has only sizes. The ledger takes it as it is, since the disks may be full."""
 
 
 class Recover(Exception):
@@ -111,6 +122,8 @@ class JobWriter:
         self._claim = claim
         self.phase = "recover" if self.record.layout else "list"
         self.done: float | None = None
+        self.lists: dict[str, JobLists] = {}
+        """By folder, those that have been read or saved."""
         self._cluster = cluster
         self._writing = asyncio.Lock()
         self._undecided = False
@@ -124,6 +137,12 @@ class JobWriter:
     @property
     def record(self) -> JobRecord:
         return self._claim.record
+
+    @property
+    def whole_record(self) -> JobRecord:
+        """With its lists, once `job_lists.load` has read them."""
+        record = self.record
+        return self.lists[record.lists.path].put_in(record) if record.lists else record
 
     def take_refuge(self, nodes: list[Member]) -> None:
         self._claim.refuges = nodes
@@ -201,20 +220,46 @@ class JobWriter:
             self._claim.record, self._undecided = written, False
         for event in written.events:
             if event not in mine.events:
-                log.info("job %s, epoch %d: %s", written.id, written.epoch, for_the_log(written, event.text))
+                log.info("job %s, epoch %d: %s", written.id, written.epoch, event.text)
         self._cluster.learn(written)
 
-    async def set_state(self, state: State, reason: str | None = None) -> None:
+    async def set_state(self, state: State, reason: str | None = None, quote: str | None = None) -> None:
+        """`quote` is the whole reason, if that may quote the input."""
         reason = reason and encodable(reason)
+        async with self._writing:
+            if not self._undecided and (self.record.state, self.record.reason) == (state, reason):
+                return
+        text, failure = f"{state}: {reason}" if reason else state, reason is not None
+        note = functools.partial(self.noted, text=text, failure=failure)
+        noting = await self.quoting([(text, f"{state}: {quote}")], failure=failure) if quote else note
+        await self.write(lambda record: noting(replace(record, state=state, reason=reason)))
+
+    async def quoting(
+        self, texts: Sequence[tuple[str, str]], *, failure: bool = False
+    ) -> Callable[[JobRecord], JobRecord]:
+        """Saves messages that may quote the input, each given after its summary. The change notes them.
+
+        A full disk must not keep a job from failing, so then the summaries stay alone.
+        """
+        cluster, mine, saved = self._cluster, self.record, []
+        if texts and mine.spec:
+            name = label_files.folder_name(label_files.QUOTES, mine.spec)
+            path = packing.folder_path(Epoch(mine.id, mine.epoch), packing.LAST_STEP, name)
+            data = label_files.pack([encodable(whole) for _, whole in texts])
+            with contextlib.suppress(Refused):
+                file = await small_files.save(
+                    cluster.peers, cluster.members, f"{path}/0", data, one_will_do=True
+                )
+                saved.append(Folder(path, (file,)))
 
         def change(record: JobRecord) -> JobRecord:
-            record = replace(record, state=state, reason=reason)
-            return self.noted(record, f"{state}: {reason}" if reason else state, failure=reason is not None)
+            record = replace(record, quotes=(*record.quotes, *saved))
+            for number, (summary, _) in enumerate(texts):
+                event = self._event(summary, failure=failure)
+                record = record.with_event(replace(event, quote=(saved[0].path if saved else "", number)))
+            return record
 
-        async with self._writing:
-            needed = self._undecided or (self.record.state, self.record.reason) != (state, reason)
-        if needed:
-            await self.write(change)
+        return change
 
     def losses(self) -> int:
         """How many epochs a failure has ended, at most. A stall that passes costs no work."""
@@ -222,9 +267,11 @@ class JobWriter:
         return min(stalls, self.record.epoch - 1)
 
     def noted(self, record: JobRecord, text: str, *, failure: bool = False) -> JobRecord:
-        return record.with_event(
-            Event(self._cluster.host.wall_clock(), "failure" if failure else "note", encodable(text))
-        )
+        """For a text that has nothing of the input but the names of its files and columns."""
+        return record.with_event(self._event(text, failure=failure))
+
+    def _event(self, text: str, *, failure: bool) -> Event:
+        return Event(self._cluster.host.wall_clock(), "failure" if failure else "note", encodable(text))
 
     def _book(self) -> None:
         self._held_up_s = self.held_up_s()
@@ -255,6 +302,7 @@ class View:
         self.cluster = cluster
         self.writer = writer
         self.spec: Spec = writer.record.spec
+        """Whole once the epoch has been opened."""
         self.epoch = Epoch(writer.record.id, writer.record.epoch)
         self.generation = cluster.members.generation
         self.usable = cluster.members.usable()

@@ -19,7 +19,7 @@ from elastic_cp.protocol.core.tasks import both, every, first, now
 from elastic_cp.protocol.dealing import deal as dealing
 from elastic_cp.protocol.dealing import recutting
 from elastic_cp.protocol.dealing.pacing import Pacing
-from elastic_cp.protocol.epochs import durability, time_shares
+from elastic_cp.protocol.epochs import durability, job_lists, time_shares
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.stragglers import HANDING_OVER_S
 from elastic_cp.protocol.epochs.view import (
@@ -85,6 +85,7 @@ class Attempt:
         """Opens the epoch, and finds the job's input or its stored files."""
         await self._let_the_lead_go()
         await self.view.open()
+        await job_lists.load(self.view)
         if layout := self._writer.record.layout:
             return restoring.require_files(self.view, layout)
         self._writer.enter("list")

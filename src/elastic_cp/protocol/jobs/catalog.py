@@ -11,6 +11,8 @@ import math
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from msgspec.structs import replace
+
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
@@ -20,7 +22,6 @@ from elastic_cp.protocol.core.registry import RecordT, Registry, follows
 from elastic_cp.protocol.core.rollback import Rollback
 from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.jobs import messages as m
-from elastic_cp.protocol.jobs.clearing import Clearing
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Retention, Sweep
 
@@ -38,7 +39,7 @@ log = logging.getLogger(__name__)
 
 def retention(record: JobRecord) -> Retention:
     if record.state in SUCCEEDED or (record.ended and record.spec and record.spec.change):
-        before = f"{record.id}/~"  # Above every name: a finished job needs none of its uploads.
+        before = f"{record.id}/~"  # A finished job needs none of its uploads. Only a migration writes above.
     elif record.ended or record.latest is None:
         before = packing.folder_path(Epoch(record.id, record.epoch + record.ended), 0, "")
     else:
@@ -80,10 +81,9 @@ class Catalog:
         self._retentions: dict[str, Retention] = {}
         self._holds_seen: dict[str, dict[tuple[str, Hold], float]] = {}
         """For each job, since when its holds have been as they are."""
-        self._serial = 0
+        self._serial, self._kept_files = 0, False
         self._tell = learn
         self._erased: set[str] = set()
-        self._clearing = Clearing(registry)
         self._asked_about: set[str] = set()
         self._scanning = asyncio.Lock()
         self._heard_at = self._outage_until = now()
@@ -118,7 +118,8 @@ class Catalog:
         self._asked_about.update(request.jobs)
         if self.rollback.lost:
             return {}
-        return {job: self._retentions[job] for job in request.jobs if job in self._retentions}
+        known = (job for job in request.jobs if job in self._retentions)
+        return {job: replace(self._retentions[job], keeps_lists=self._kept_files) for job in known}
 
     def strays(self) -> list[str]:
         """Their files are never deleted unasked: a later log or backup may yet bring the jobs back."""
@@ -213,6 +214,9 @@ class Catalog:
             self.rollback = rollback
             for dataset in datasets.values():
                 self._learn_dataset(dataset)
+            if self._kept_files != self.keeps_files:
+                self._kept_files = self.keeps_files
+                self.sweep_again()
             for record in found.values():
                 try:
                     self._tell(record)
@@ -241,8 +245,6 @@ class Catalog:
         for record in waiting[:ERASED_AT_A_TURN]:
             await self._registry.erase_inputs(record)
             self._erased.add(record.id)
-        for record in await self._clearing.turn(self.records):
-            self._tell(record)
 
     def abandoned_uploads(self) -> list[str]:
         """Nobody may ever learn the id of a job whose client died while it sent the files."""

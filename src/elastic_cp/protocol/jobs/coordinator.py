@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import claims
+from elastic_cp.protocol.core.label_files import summary_of_refusal
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Source, State
 from elastic_cp.protocol.core.refusals import encodable
@@ -35,6 +36,7 @@ from elastic_cp.protocol.epochs.view import (
     Recover,
     Stall,
     Superseded,
+    TooLarge,
     View,
 )
 from elastic_cp.protocol.jobs import messages as m
@@ -185,15 +187,17 @@ class Coordinator:
                 reason, self._earned[writer.record.rank] = None, outdone.earned
                 if outdone.earned is None:
                     await self._set_back()
-            except InputError as error:
+            except TooLarge as error:
                 await self._fail(str(error), bad_input=True)
+            except InputError as error:
+                await self._refuse(str(error))
             except Refused as refusal:
                 reason = await self._explain(refusal)
             except Superseded:
                 raise
             except Exception as error:
                 log.exception("job %s hit an internal error", writer.record.id)
-                reason = await self._explain(Refused("internal", repr(error)))
+                reason = await self._explain(Refused("internal", f"{type(error).__name__}: {error}"))
             finally:
                 writer.note_holdup(OBSTACLE, lasts=False)
                 if self._attempt:
@@ -347,7 +351,7 @@ class Coordinator:
         self._has_extra_readers = False
         if await self._fail_change_without_room(view, str(stall)):
             return None
-        await self._writer.set_state("stalled", str(stall))
+        await self._writer.set_state("stalled", str(stall), stall.quote)
         self._cluster.allocation.step_aside(self._claim)
         if isinstance(stall, Hindrance):
             self._stalls.note(str(stall), room_bytes)
@@ -391,11 +395,13 @@ class Coordinator:
     async def _explain(self, refusal: Refused) -> str | None:
         """A node refused: fails the job if that is the input's fault or a bug that keeps coming back."""
         if refusal.code == "input":
-            await self._fail(str(refusal), bad_input=True)
+            await self._refuse(str(refusal))
         elif refusal.code == "internal":
             self._errors += 1
+            where = str(refusal).partition(": ")[0]  # The exception's own text may quote the input.
             if self._errors >= MOST_INTERNAL_ERRORS:
-                await self._fail(f"internal error: {refusal}", bad_input=False)
+                await self._fail(f"internal error: {where}", quote=f"internal error: {refusal}")
+            return where
         elif refusal.code == "disk":
             return await self._look_for_room(f"files cannot be saved on two machines ({refusal})")
         elif refusal.code == "missing":
@@ -420,7 +426,7 @@ class Coordinator:
         """For its files or its spills. It would hold up every later change, also a drop that makes room."""
         if not (view.spec.change and os.strerror(errno.ENOSPC) in reason):
             return False
-        await self._fail(claims.without_room(view.spec.change, reason), bad_input=False)
+        await self._fail(claims.without_room(view.spec.change, reason))
         return True
 
     async def _set_back(self) -> None:
@@ -435,12 +441,20 @@ class Coordinator:
         elif ranks.has_something_to_show(self._writer.record):
             await self._writer.write(lambda record: ranks.given_up(self._writer, record))
         else:
-            await self._fail("the fit keeps diverging, even with the smallest step", bad_input=False)
+            await self._fail("the fit keeps diverging, even with the smallest step")
 
-    async def _fail(self, reason: str, *, bad_input: bool) -> None:
-        def change(record: JobRecord) -> JobRecord:
-            return self._writer.noted(
-                record.given_up("failed", encodable(reason), bad_input=bad_input), f"failed: {reason}"
-            )
+    async def _refuse(self, message: str) -> None:
+        """A drop must say why on full disks too. Only an add or an erasure meets labels."""
+        spec = self._writer.record.spec
+        if spec and spec.change and not (spec.inputs or spec.change.erases):
+            return await self._fail(message, bad_input=True)
+        await self._fail(summary_of_refusal(message), quote=message, bad_input=True)
 
-        await self._writer.write(change)
+    async def _fail(self, reason: str, *, quote: str | None = None, bad_input: bool = False) -> None:
+        """`quote` is the whole reason, if that may quote the input."""
+        writer, text = self._writer, f"failed: {reason}"
+        note = functools.partial(writer.noted, text=text)
+        noting = await writer.quoting([(text, f"failed: {quote}")]) if quote else note
+        await writer.write(
+            lambda record: noting(record.given_up("failed", encodable(reason), bad_input=bad_input))
+        )

@@ -161,10 +161,9 @@ class ErasingAgain:
                 self._cluster,
                 record,
                 self._jobs(record),
-                Change(dataset=record.name, erases=tuple((own, b"") for own in found.erased), salt=salt),
+                Change(dataset=record.name, erases=tuple((own, b"") for own in found.erased)),
                 note=undone.REPEATS_NOTE,
                 purpose="repeat the erasures that a restore undid",
-                unlisted=found.unlisted,
             )
 
     def _jobs(self, record: DatasetRecord) -> list[JobRecord]:

@@ -30,7 +30,6 @@ async def submit_if_due(
     *,
     note: str,
     purpose: str,
-    unlisted: str = "",
 ) -> None:
     time, committed = cluster.host.wall_clock(), {each.job for each in record.changes}
     tried = [job for job in tried if job.id not in committed]
@@ -40,7 +39,7 @@ async def submit_if_due(
         return
     spec = Spec(
         inputs=(),
-        options=InputOptions.for_new_job({"unlisted": unlisted}),
+        options=InputOptions.for_new_job({}),
         settings=Settings(rank=1, loss="gaussian"),
         change=change,
         notes={note: str(record.version)},

@@ -16,6 +16,7 @@ from collections.abc import Container, Iterator, Mapping
 
 from msgspec.structs import replace
 
+from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.backup_folders import RECEIPTS, RECORDS
 from elastic_cp.protocol.core.dataset_states import pinning
 from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
@@ -28,6 +29,7 @@ from elastic_cp.protocol.jobs.backups import Backups
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.duties import Duties, Rota
 from elastic_cp.protocol.jobs.erasing_again import ErasingAgain
+from elastic_cp.protocol.jobs.migration import Migration
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S, TURN_S, Upkeep
 from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.inventory import folders_of
@@ -46,9 +48,10 @@ class Purging:
         upkeep: Upkeep,
         backups: Backups,
         erasing: ErasingAgain,
+        migration: Migration,
         duties: Duties,
     ) -> None:
-        self._backups, self._erasing = backups, erasing
+        self._backups, self._erasing, self._migration = backups, erasing, migration
         self._cluster, self._members, self._catalog, self._upkeep = cluster, cluster.members, catalog, upkeep
         self._rota = Rota(duties, lambda: self._members.clock, AGAIN_S)
 
@@ -104,7 +107,8 @@ class Purging:
         if has_removed := bool(littered) and not self._catalog.keeps_files:
             listed, littered = await self._sweep(name)
         waits = self._catalog.keeps_files or self._erasing.why_unready(name)
-        is_unfinished = littered or self._catalog.datasets[name].has_struck_rows
+        record = self._catalog.datasets[name]
+        is_unfinished = littered or record.has_struck_rows or label_files.has_labels(record.options)
         if is_unfinished or len(listed) < len(self._members.alive()) or waits:
             return AGAIN_S
         # If a late copy of a removed file arrives, the audit finds the same as before.
@@ -174,6 +178,8 @@ class Purging:
         is_roomiest = is_whole and not (litter or record.retired or keeps_files)
         if is_roomiest and record.has_struck_rows and self._is_decided(record, listings):
             await own_changes.clear_struck_rows(self._cluster, record, catalog.records.values())
+        if is_whole and self._is_decided(record, listings):
+            await self._migration.move_dataset(name)
         listed, littered = {node.id for node in listings}, {node.id for node in litter}
 
         def note_purged(old: DatasetRecord) -> DatasetRecord:

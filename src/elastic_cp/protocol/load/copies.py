@@ -150,10 +150,11 @@ async def _rebuild(view: View, layout: Layout, lost: list[int]) -> None:
         files = [layout.blocks.files[block] if layout.blocks else UNSAVED for block in lost]
         if UNSAVED in files:
             raise
-        raise Stall(
+        reason = (
             f"no live node has a copy of block {lost[0]}, which was on {some(files[0].holders)}, "
-            f"and the input cannot take its place ({error})"
-        ) from None
+            "and the input cannot take its place"
+        )
+        raise Stall(reason, quote=f"{reason} ({error})") from None
 
 
 async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) -> None:
@@ -290,17 +291,16 @@ async def _say_loaded(view: View) -> None:
     folders = [layout.dictionaries, *filter(None, [layout.blocks])]
     waiting = AwaitCopies(tuple(folder.path for folder in folders))
     await every(ask(peers, node.address, waiting, SPARE_COPIES_S) for node in view.members)
-    warm = view.writer.record.warm_start
-    fixed = {name: file for folder in folders for name, file in folder.saved().items()} | (
-        warm.rows.saved() if warm else {}
-    )
+    warm, lists = view.writer.record.warm_start, view.writer.record.lists
+    folders += filter(None, [warm.rows if warm else None, lists])
+    fixed = {name: file for folder in folders for name, file in folder.saved().items()}
     keepers = view.share.keepers
     while True:
         seen, files = view.writer.record, dict(fixed)
         for manifest in filter(None, (seen.latest, *seen.finals.values())):
             files |= manifest.shards.saved()
         holders = {holder for file in files.values() for holder in file.holders}
-        # A warm start was sent before the job had its nodes, so its copies may lie on others.
+        # A warm start and lists were saved before the job had its nodes, so they may lie on others.
         others = [node for node in members.alive() if node.id in holders and node.id not in view.by_id]
         mended, complete = await inventory.repair(
             peers,

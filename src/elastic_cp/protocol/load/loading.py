@@ -1,6 +1,5 @@
 """The coordinator's side of loading: from a list of files to a committed layout and blocks in memory."""
 
-import functools
 import itertools
 import math
 from collections.abc import Sequence
@@ -125,12 +124,14 @@ async def load(view: View, inputs: Inputs) -> None:
         dataset=inputs.dataset,
     )
 
+    noting = await writer.quoting([("--unknown: a note on its list", note) for note in masked.notes])
+
     def commit(record: JobRecord) -> JobRecord:
         shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
         one_host = layout.loaded or fail_together(node.address for node in view.members)
         record = replace(record, layout=layout, one_host=one_host)
         text = f"read {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks"
-        return functools.reduce(writer.noted, [text, *masked.notes], record)
+        return noting(writer.noted(record, text))
 
     await writer.write(commit)
 

@@ -7,11 +7,10 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
-from elastic_cp.protocol.epochs.view import Hindrance, View
+from elastic_cp.protocol.epochs.view import Hindrance, TooLarge, View
 from elastic_cp.protocol.load import placing
 from elastic_cp.protocol.load.placing import host_memory
 from elastic_cp.tensor.layout import needs
@@ -219,7 +218,7 @@ def _refuse(view: View, reason: str, *, for_good: bool = False) -> None:
     has_idle_workers = len(view.workers) < sum(node.works for node in view.usable)
     if not for_good and (has_idle_workers or len(view.members) < len(view.cluster.members.nodes)):
         raise Hindrance(f"the job is too large for the nodes that can be used: {reason}")
-    raise InputError(f"the job is too large for the cluster: {reason}")
+    raise TooLarge(f"the job is too large for the cluster: {reason}")
 
 
 def _need(count: int) -> str:

@@ -358,6 +358,8 @@ def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
             for rank, each in record.searches.items()
         },
         manifests=tuple(replace(manifest, shards=fresh(manifest.shards)) for manifest in record.manifests),
+        lists=record.lists and fresh(record.lists),
+        quotes=tuple(map(fresh, record.quotes)),
         warm_start=warm and replace(warm, rows=fresh(warm.rows)),
         uploads=tuple(replace(each, stored=mended.get(each.name, each.stored)) for each in record.uploads),
     )

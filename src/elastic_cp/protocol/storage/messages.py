@@ -50,6 +50,8 @@ class Retention(msgspec.Struct, frozen=True):
     deleted: bool
     still_arriving: bool = False
     """The job has ended during its upload. When that ends too, this changes, so nodes sweep again."""
+    keeps_lists: bool = False
+    """A backup is being taken, whose ledger may name lists that the job has let go since."""
 
 
 class Sweep(Request[dict[str, Retention]], frozen=True):

@@ -35,7 +35,8 @@ async def make_lost_labels(view: View, layout: Layout) -> None:
                 raise Recover(loss) from None
             raise InputError(str(refusal)) if refusal.code == "input" else refusal from None
     except (InputError, Stall) as error:
-        raise Stall(f"{loss}, and the input cannot take its place ({error})") from None
+        reason = f"{loss}, and the input cannot take its place"
+        raise Stall(reason, quote=f"{reason} ({error})") from None
 
     def commit(record: JobRecord) -> JobRecord:
         assert record.layout is not None

@@ -6,10 +6,12 @@ from datetime import date
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core import traces
+from elastic_cp.protocol.core import label_files, traces
 from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, Pin, TileFile, VersionRead, named_by
+from elastic_cp.protocol.core.label_files import Lists
 from elastic_cp.protocol.core.records import Inputs, Source, Upload
 from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.epochs import job_lists
 from elastic_cp.protocol.epochs.view import Superseded, View
 from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
 from elastic_cp.protocol.storage.inventory import Inventory
@@ -28,7 +30,9 @@ def existing(name: str, dataset: DatasetRecord | None) -> tuple[DatasetRecord, V
     if dataset is None or dataset.schema is None:
         raise InputError(f"there is no dataset {name}; `dataset list` names those of the cluster")
     own = {field: getattr(dataset, field) for field in VersionRead.__struct_fields__ if field != "epoch"}
-    return dataset, replace(VersionRead(**own), options=replace(dataset.options, unknown=None))
+    return dataset, replace(
+        VersionRead(**own), options=label_files.bare(replace(dataset.options, unknown=None))
+    )
 
 
 def window_of(
@@ -120,12 +124,12 @@ async def job_inputs(view: View) -> Inputs:
     if (inputs := await registry.inputs(writer.record)) is None:
         pin = Pin(name, existing(name, await current(registry, name))[0].version, view.epoch.number)
         await writer.write(lambda record: replace(record, pin=pin))
-        dataset = await with_outages(view, existing(name, await current(registry, name))[0])
+        dataset = await with_lists(view, existing(name, await current(registry, name))[0])
         found, options = await view.cluster.host.threads.compute(
             lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None)
         )
         view.spec = traces.having_read(writer.record, view.spec, dataset.version)
-        await complete_options(view, options)
+        await complete_options(view, options, dataset.options)
         share = await sizing.kept_share(view, dataset, found, lambda: _located(view, found))
         read = found.dataset and replace(found.dataset, epoch=pin.epoch)
         inputs = await fix(view, sizing.scaled(found.sources, share), found.schema, read)
@@ -134,13 +138,18 @@ async def job_inputs(view: View) -> Inputs:
     return await _located(view, inputs)
 
 
-async def with_outages(view: View, dataset: DatasetRecord) -> DatasetRecord:
-    """Its options then have the list, wherever that lies."""
-    if (file := dataset.outages) is None:
-        return dataset
-    await ranges.find(view, [file])
-    unknown = await Store(view.cluster.host, view.cluster.peers).load(ranges.locate(view, file), Unknown)
-    return replace(dataset, options=replace(dataset.options, unknown=unknown))
+async def with_lists(view: View, dataset: DatasetRecord) -> DatasetRecord:
+    """The whole record of a bare one."""
+    store, options = Store(view.cluster.host, view.cluster.peers), dataset.options
+    await ranges.find(view, filter(None, [dataset.lists, dataset.outages]))
+    if dataset.lists:
+        data = await store.fetch(ranges.locate(view, dataset.lists))
+        options = (await view.cluster.host.threads.quick(lambda: label_files.unpack(data, Lists))).put_in(
+            options
+        )
+    if dataset.outages:
+        options = replace(options, unknown=await store.load(ranges.locate(view, dataset.outages), Unknown))
+    return replace(dataset, options=options)
 
 
 async def _located(view: View, inputs: Inputs) -> Inputs:
@@ -155,16 +164,13 @@ async def current(registry: Registry, name: str) -> DatasetRecord | None:
 
 def as_said(view: View) -> InputOptions:
     """An earlier epoch or run may have completed the spec's options from another version."""
-    return view.writer.record.said or view.spec.options
+    return view.writer.whole_record.said or view.spec.options
 
 
-async def complete_options(view: View, options: InputOptions) -> None:
+async def complete_options(view: View, options: InputOptions, dataset: InputOptions | None = None) -> None:
+    """`dataset` has the options of the version that a fit reads."""
     said, view.spec = as_said(view), replace(view.spec, options=options)
-    if view.spec != view.writer.record.spec:
-        are_long = await view.cluster.registry.add_lists(replace(view.writer.record, spec=view.spec))
-        await view.writer.write(
-            lambda record: replace(record, spec=view.spec, said=said, has_long_lists=are_long)
-        )
+    await job_lists.save(view, view.spec, said, dataset)
 
 
 def tile_files(sources: Sequence[Source]) -> list[TileFile]:

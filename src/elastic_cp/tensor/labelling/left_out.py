@@ -22,7 +22,7 @@ from elastic_cp.tensor.labelling.spellings import (
 )
 
 _MOST_BYTES = 640_000
-"""Of hashes, which are part of a job's record in the ledger. A label takes 8 to 32."""
+"""Of hashes, which every reader of a job is sent. A label takes 8 to 32."""
 _SIEVE_PLACES = 1 << 20
 _UNPADDED = np.uint64(1 << 63)
 """Flipped in the hash of a listed id without its leading zeros."""

@@ -17,7 +17,6 @@ from datetime import date
 from msgspec.structs import asdict, replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import veiling
 from elastic_cp.tensor.days.calendar import PARTS_OF_A_DAY, TIME_PARTS, day_of
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.unknown import gathering
@@ -83,7 +82,6 @@ def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema
     if given := options.unknown:
         matched(columns, options)  # A list that no fit could use is refused before it is kept.
     options = replace(options, unknown=gathering.of_add(stored.unknown, given, columns, options))
-    options = replace(options, where=veiling.without_tokens(options.where))
     consent = {field: getattr(options, field) or getattr(stored, field) for field in CONSENT}
     return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes), **consent)
 

@@ -11,7 +11,6 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor import veiling
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.days.calendar import MORNING, day_of
 from elastic_cp.tensor.input.columns import cells, listed_dates, near_misses
@@ -169,7 +168,7 @@ def _named(own: Filter, mode: Mode, found: frozenset[object], options: InputOpti
     return [
         label
         for label in own.labels
-        if label in texts or (texts and is_found(veiling.hashes_of(label, own, options)))
+        if label in texts or (texts and is_found(Filter.packed([label], options.exact_labels)))
     ]
 
 

@@ -20,7 +20,7 @@ UNNAMED = ""
 SAID, UNSURE = 1, 2
 """A row's origin may be a command, or a result that did not tell a command's rows from a dataset's."""
 MOST_BYTES = 7_000_000
-"""A job's lists are one value of the ledger. An outage takes 1 to 8."""
+"""Every reader of a job is sent the list. An outage takes 1 to 8."""
 DARK_ROWS = "of the input's rows lie inside ranges that it declares dark, and were left out"
 
 

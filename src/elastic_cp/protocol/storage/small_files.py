@@ -1,0 +1,61 @@
+"""Saving and reading one small file by itself, outside of any epoch's keepers."""
+
+import zlib
+from collections.abc import Sequence
+
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core.peers import Caller, ask
+from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
+from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.tasks import Scope, first_found
+from elastic_cp.protocol.nodes.membership import Membership
+from elastic_cp.protocol.storage.messages import Get, Keeper, Put
+from elastic_cp.protocol.storage.replication import replicate
+
+
+async def save(
+    caller: Caller, members: Membership, name: str, data: Array, *, one_will_do: bool = False
+) -> Stored:
+    """For the leader. Returns once the file is durable on two machines, and the repair makes a third copy."""
+    usable, checksum = placement.spread(members.usable()), packing.checksum(data)
+    turn = zlib.crc32(name.partition("/")[0].encode()) % max(1, len(usable))
+    own = [each for node in usable[turn : turn + 1] for each in (node, *placement.keepers(usable)[node.id])]
+    by_machine: dict[str, Member] = {}
+    for node in (*own, *usable):
+        by_machine.setdefault(node.machine, node)
+    nodes, holders, scope = {Keeper.of(node): node for node in by_machine.values()}, list[str](), Scope()
+
+    async def send(keeper: Keeper) -> bool:
+        await caller.call(keeper.address, Put(keeper.incarnation, name, checksum, data))
+        return True
+
+    async def put(keeper: Keeper) -> None:
+        if not await members.while_alive(nodes[keeper], send(keeper)):
+            raise Unreachable("no answer")
+        holders.append(keeper.id)
+
+    try:
+        await replicate(put, list(nodes), placement.copy_count(usable), scope)
+    except Refused:
+        if not (one_will_do and holders):
+            raise
+    finally:
+        scope.close()
+    return Stored(checksum, len(data), tuple(holders))
+
+
+async def read(
+    caller: Caller, nodes: Sequence[Member], name: str, stored: Stored, timeout_s: float
+) -> Array | None:
+    """From its holders among the nodes, all at once, or else from any other. None if none has it in time."""
+
+    async def get(node: Member) -> Array | None:
+        data = await ask(caller, node.address, Get(name, stored.checksum), timeout_s)
+        return data if data is not None and packing.checksum(data) == stored.checksum else None
+
+    for are_holders in (True, False):
+        asked = [node for node in nodes if (node.id in stored.holders) == are_holders]
+        if asked and (data := await first_found(map(get, asked))) is not None:
+            return data
+    return None

@@ -1,0 +1,30 @@
+"""No value of the ledger names a rider, judged at every write."""
+
+import zlib
+
+from elastic_cp.protocol.core import label_files, packing
+
+
+class LabelChecker:
+    def __init__(self, world):
+        self._world = world
+        self.secrets = set()
+        """Labels, and the hashes and digests that stand for them, as bytes."""
+
+    def wrote(self, key, entry):
+        data = zlib.decompress(entry.value[1:]) if self.secrets else b""
+        for secret in sorted(each for each in self.secrets if each in data):
+            self._world.complain(f"D4: the ledger's {key} has {secret!r}")
+
+    def with_quotes(self, record):
+        """As a client shows it. Each file must have been durable before the record names it."""
+        files = {}
+        for folder in record.quotes:
+            durable = [
+                each for each in self._world.written[folder.name(0)] if each.durable_at <= self._world.now
+            ]
+            if not durable:
+                self._world.complain(f"P1: {folder.path} is committed, and was never durable")
+                continue
+            files[folder.path] = label_files.unpack(packing.as_array(bytes(durable[0].data)), list[str])
+        return label_files.with_quotes(record, files)
