@@ -26,7 +26,7 @@ def current_rows(table: Any) -> Iterator[pa.RecordBatch]:
 
 
 def _importable(schema: Any) -> Any:
-    """deltalake keeps the mark of an extension whose storage it has changed, and Arrow refuses such a field."""
+    """deltalake keeps the mark of an extension whose storage it has changed, which Arrow refuses."""
     for number, field in enumerate(map(schema.field, range(len(schema)))):
         try:
             pa.field(field)
