@@ -33,6 +33,7 @@ The migration moves a dataset's lists under a claim, without a new version. It r
 | A client's sum took the dataset's filters from a bare copy. | `tests/cli/test_whose_options_hold.py` failed on the word `filed`. With an empty list in its place, nothing would have shown. | It gets the whole ones. |
 | "Too large for the cluster" comes when the disks are full, so its message was lost. | `tests/simulation/test_machine_faults.py` | It stays in the ledger. |
 | A backup's ledger can name the lists of a change that ends before the nodes are copied. The restored job would stall. | Reading | `keep-files` keeps jobs' lists too. |
+| An erasure that was cancelled during its upload named a file of which a copy had been swept. | One of 300 fresh seeds with a filter | A change that is given up names no lists. |
 
 The shifted timing also exposed [an older bug](bugs/a-deposed-leader-overwrote-a-record.md).
 

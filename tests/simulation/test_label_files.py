@@ -116,6 +116,25 @@ def test_the_lists_of_a_client_that_died_before_its_commit_are_swept():
     play(story)
 
 
+def test_an_erasure_that_is_cancelled_while_its_lists_are_sent_names_and_keeps_no_file():
+    async def story(world, taps):
+        send = Uploader.send_lists
+
+        async def cancel_and_send(uploader, job, spec):
+            await world.control.cancel(job)
+            await asyncio.sleep(5)
+            return await send(uploader, job, spec)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Uploader, "send_lists", cancel_and_send)
+            job = await taps.erase(taps.hidden)
+        await asyncio.sleep(10)
+        assert (world.records[job].state, world.records[job].lists) == ("cancelled", None)
+        assert not on_disks(world, job)
+
+    play(story)
+
+
 def test_an_erasure_reaches_the_datasets_lists_and_names_the_jobs_that_have_some():
     async def story(world, taps):
         refused = await taps.add([taps.feed.bad_file])

@@ -502,10 +502,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             rank: Found(each.standings, counts=each.counts, errors=each.errors)
             for rank, each in self.searches.items()
         }
-        uploads = () if self.spec and self.spec.change else self.uploads  # An erasure would not reach them.
+        is_change = self.spec and self.spec.change  # An erasure would not reach its uploads and its lists.
         return msgspec.structs.replace(
             self,
-            uploads=uploads,
+            uploads=() if is_change else self.uploads,
+            lists=None if is_change else self.lists,
             state=state,
             reason=reason,
             bad_input=bad_input,
