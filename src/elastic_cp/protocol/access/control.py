@@ -126,10 +126,8 @@ class Control:
             complete = None
             try:
                 watches = self._show_life(job), self._notice_deletion(job)
-                sending = self._send_files(job, spec, uploads, warm_start, earlier_sums)
-                complete = await first(sending, *watches)
-                    self._send_files(job, spec, uploads, warm_start, earlier_sums), *watches
-                )
+                files = self._send_files(job, spec, uploads, warm_start, earlier_sums)
+                complete = await first(files, *watches)
                 await self.registry.update_job(job, lambda record: complete(_existing(job, record)))
             except Stalled:
                 if complete is None:  # It can never run. If the ledger is away, the leader deletes it later.
