@@ -1,6 +1,7 @@
 """The rows of a date that counts as no day are not another date's, and the day's absence is no fall."""
 
 import json
+import shutil
 
 import numpy as np
 import pandas as pd
@@ -98,8 +99,8 @@ def test_track_shows_no_fall_for_a_dark_label_of_an_omitted_mode(cluster, tmp_pa
     dark = fit(outage.taken_from(week(1)), cluster=cluster, warm_start=first, unknown=outage.listed)
     copies = [own.strip(tmp_path / str(number), omit=["station"]) for number, own in enumerate((first, dark))]
     for series in (copies, [copies[0], dark], [first, copies[1]]):
-        with pytest.warns(UserWarning, match="did not observe"):
-            assert track(series).to_pandas().weight.isna().tolist() == [False, True] * 3
+        with pytest.warns(UserWarning, match="cannot be told: outages leave no day"):
+            assert track(series).to_pandas().weight.isna().all()
 
 
 @pytest.mark.parametrize("strays", [0, 2])
@@ -152,11 +153,11 @@ def test_score_counts_the_rows_after_an_outage_without_an_end_in_a_note(cluster)
         score(result, later, cluster=cluster)
 
 
-def test_track_keeps_its_weights_beside_a_tiny_dark_label_of_an_omitted_mode(cluster, tmp_path):
+def test_track_keeps_its_weights_beside_a_tiny_dark_label(cluster, tmp_path):
     first = fit(pd.concat([week(0), week(0, 1)[:30].assign(station="Halt")]), 3, cluster=cluster, modes=MODES)
     dark = fit(week(1), cluster=cluster, warm_start=first, unknown=Outage("Halt", at(7), at(14)).listed)
-    copies = [own.strip(tmp_path / str(number), omit=["station"]) for number, own in enumerate((first, dark))]
-    for series in (copies, [copies[0], dark], [first, copies[1]]):
+    copies = [own.strip(tmp_path / str(number)) for number, own in enumerate((first, dark))]
+    for series in ([first, dark], copies, [copies[0], dark], [first, copies[1]]):
         assert track(series).to_pandas().weight.notna().all()
 
 
@@ -167,6 +168,7 @@ def test_an_earlier_releases_closed_date_with_rows_is_no_whole_day(cluster, tmp_
     summary = json.loads((file := result.path / "result.json").read_text()) | {"format": 3, "doubts": None}
     summary["options"]["closed"] = [str(at(18).date())]
     file.write_text(json.dumps(summary))
+    shutil.rmtree(result.path / "sums")
     for old in (result.path, Result(result.path).strip(tmp_path / "copy")):
         figures = expected(old, ["weekday"], per_week=True)["expected"].to_pylist()
         assert figures.pop(4) is None and figures == pytest.approx([len(TAPS) / 42] * 6, rel=0.04)
@@ -175,9 +177,14 @@ def test_an_earlier_releases_closed_date_with_rows_is_no_whole_day(cluster, tmp_
                 expected(old, ["station"], per_week=True)
         assert not anomalies(old, TAPS, ["station", "weekday"], **period(28, days))
     later = fit(TAPS, cluster=cluster, warm_start=result.path, **period(28, days))
-    if days == 7:
-        assert not listed_changes(later) and "None of these changed" in what_changed(later)
-    else:  # The inputs' own totals do differ, and the page says why.
-        totals = f"from {result.summary.total:,.0f} to {later.summary.total:,.0f}"
-        assert len(listed_changes(later)) == 1 and totals in what_changed(later)
-        assert "an earlier release fitted a closed date that had rows" in what_changed(later)
+    assert not listed_changes(later) and ("Cannot tell" if days == 7 else "None of these") in what_changed(
+        later
+    )
+
+
+def test_score_allows_for_the_closed_dates_of_a_copy_whose_dates_are_private(cluster, tmp_path):
+    modes, asked = ["card", "station", "time:weekday", "fare"], {"cluster": cluster, **period(28, 14)}
+    result = fit(TAPS[IS_OPEN], 3, cluster=cluster, modes=modes, **CLOSED)
+    copy = result.strip(tmp_path / "copy")
+    assert not copy.summary.dates and str(CLOSED["closed"][0]) not in (copy.path / "result.json").read_text()
+    assert score(copy, TAPS, **asked).fit == pytest.approx(score(result, TAPS, **asked).fit, abs=0.001)

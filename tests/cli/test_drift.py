@@ -1,4 +1,4 @@
-"""Warm starts notice a component that becomes another pattern by small steps."""
+"""`track` notices a component that becomes another pattern by small steps."""
 
 import numpy as np
 
@@ -13,22 +13,10 @@ def week(moved):
     return {"card": card, "station": np.array(list("abcd"))[station], "count": cells[card, station]}
 
 
-def test_a_drift_is_listed_once_and_survives_sharing(cluster, tmp_path):
-    result, changed = elastic_cp.fit(week(0.05), 2, cluster=cluster), []
-    for moved in (0.15, 0.3, 0.45, 0.5):
-        leave_out = {"station": ["d"]} if moved == 0.45 else None
-        result = elastic_cp.fit(
-            week(moved),
-            out=tmp_path / "r",
-            overwrite=True,
-            warm_start=result,
-            cluster=cluster,
-            leave_out=leave_out,
-        )
-        assert min(result.summary.similarities) > 0.95
-        changed.append(result.summary.changed_components)
-        if moved == 0.45:
-            assert sorted(result.first_factor("station")["label"].to_pylist()) == ["a", "b", "c"]
-            shared = result.strip(tmp_path / "shared")
-            assert "has drifted" in shared.report().read_text() and shared.first_factor("station") is None
-    assert changed == [[], [], [0], []]
+def test_steps_that_no_warm_start_lists_add_up_to_a_drift(cluster, tmp_path):
+    results = [elastic_cp.fit(week(0.05), 2, cluster=cluster)]
+    for moved in (0.1, 0.15, 0.2, 0.25):
+        results.append(elastic_cp.fit(week(moved), warm_start=results[-1], cluster=cluster))
+        assert min(results[-1].summary.similarities) > 0.95 and not results[-1].summary.changed_components
+    for last in (results[-1], results[-1].strip(tmp_path / "shared")):
+        assert elastic_cp.track([results[0], last])["drifted"].to_pylist() == [False, True, False, False]

@@ -6,7 +6,6 @@ import pytest
 
 import elastic_cp
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.periods import periods
 
 MONDAY = pd.Timestamp("2025-03-03")
 BEFORE, AFTER = {"since": "2025-03-03", "until": "2025-03-30"}, {"since": "2025-03-31", "until": "2025-04-27"}
@@ -48,7 +47,7 @@ def test_a_doubling_is_not_put_down_to_the_calendar(data, cluster, period, tmp_p
     before = fit(data, cluster, **period)
     elastic_cp.fit(data, warm_start=before, cluster=cluster, out=tmp_path / "after", **AFTER)
     after = ResultFolder(str(tmp_path / "after"))
-    assert periods(after, after.summary).scales(1).tolist() == [1]
+    assert after.summary.warm_start.weekdays == after.summary.weekdays
     assert before.summary.weekdays == [4] * 7 and per_week(before) == pytest.approx(350, rel=1e-4)
 
 

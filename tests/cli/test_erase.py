@@ -10,14 +10,14 @@ from elastic_cp import InputError, Result, erase, fit, verify
 from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.tensor.input.unknown.declared import FOREVER, Rows, Unknown
 from tests.cli.running import TAP_MODES, run, run_json, taps
-from tests.client.handmade import write_result
+from tests.client.handmade import labels_in, write_result
 
 GONE = "C000007"
 
 
 def mentions(folder):
     texts = (
-        str(pq.read_table(path)["label"].to_pylist()) if path.suffix == ".parquet" else path.read_text()
+        str(labels_in(path)) if path.suffix == ".parquet" else path.read_text()
         for path in folder.rglob("*.*")
     )
     return sum(GONE in text for text in texts)
@@ -52,15 +52,14 @@ def test_a_rider_leaves_every_file_and_the_others_stay(cluster, tmp_path):
     assert "no mode 'cards'" in run("erase", first, "--labels", f"cards={listed}", status=2).stderr
 
 
-def test_the_first_selves_stay_without_the_rider(cluster, tmp_path):
-    result = fit(taps(), 3, cluster=cluster, modes=TAP_MODES, public=["card"])
-    for name in "ab":
-        result = fit(taps(), out=tmp_path / name, cluster=cluster, warm_start=result)
-    stations, cards = result.first_factor("station"), result.first_factor("card")
+def test_a_rider_leaves_the_sums_and_an_earlier_releases_first_selves(cluster, tmp_path):
+    first = fit(taps(), 3, cluster=cluster, modes=TAP_MODES, public=["card"])
+    result = fit(taps(), out=tmp_path / "a", cluster=cluster, warm_start=first)
+    cards = pq.read_table(result.path / "previous/card.parquet")
+    pq.write_table(cards, path := result.path / "previous/card%first.parquet")
     erase(result, {"card": [GONE]})
-    result = Result(result.path)
-    assert result.first_factor("station") == stations
-    assert result.first_factor("card") == cards.filter(pc.field("label") != GONE) != cards
+    assert pq.read_table(path) == cards.filter(pc.field("label") != GONE) != cards
+    assert not mentions(result.path)
 
 
 @pytest.mark.parametrize("others", [["C000009"], []])

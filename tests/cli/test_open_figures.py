@@ -22,13 +22,12 @@ def first(cluster):
     return fit(week(0), 3, cluster=cluster, modes=MODES)
 
 
-@still("a pattern that follows the margins stands out in none of its cells")
 def test_new_cards_with_no_habits_are_not_growth_of_the_old_patterns(cluster, first):
     taps, random = week(1), np.random.default_rng(0)
     thin = pd.DataFrame({name: random.choice(taps[name], 4500) for name in taps})
     thin["card"] = [f"N{number % 3000}" for number in range(len(thin))]
     later = fit(pd.concat([taps, thin], ignore_index=True), cluster=cluster, warm_start=first)
-    assert max(each.after / each.expected for each in later.summary.changes) < 1.05
+    assert len(later.summary.changes) == 3 and not any(each.listed for each in later.summary.changes)
 
 
 def test_numbered_days_that_overlap_in_part_are_no_drift(tmp_path):

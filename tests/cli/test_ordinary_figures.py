@@ -5,7 +5,7 @@ import pytest
 
 from elastic_cp import InputError, anomalies, fit, inspect, track
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
-from tests.client.handmade import even_matrices, write_result
+from tests.client.handmade import add_sums, even_matrices, write_result
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -15,7 +15,8 @@ def test_a_lowest_code_that_gives_way_to_a_highest_is_drift(tmp_path, mode):
     results = []
     for start in (1, 2):
         labels = {"card": list(range(50)), "station": ["a", "b", "c"], mode: list(range(start, start + 3))}
-        results.append(write_result(tmp_path / f"{start}", labels, even_matrices(labels, 1), [99.0]))
+        results.append(write_result(tmp_path / f"{start}", labels, even_matrices(labels, 1), [9000.0]))
+        add_sums(results[-1].path, "own", labels, even_matrices(labels, 1), [9000.0])
     assert any(track(results)["drifted"].to_pylist())
 
 

@@ -4,8 +4,8 @@ import pandas as pd
 import pytest
 
 from elastic_cp import InputError, anomalies, assign, fit, verify
-from elastic_cp.client.results.periods import periods
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
+from tests.cli.travellers import what_changed
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 TUESDAY = Outage("Stop 00", at(1), at(2))
@@ -141,6 +141,6 @@ def test_a_result_has_the_dates_of_a_column_that_is_no_mode(stored, cluster, hou
     earlier = fit(data, 1, **asked, **period(0, 14))
     later = fit(data, warm_start=earlier, **asked, **period(14))
     assert later.summary.dates == [at(day).date() for day in range(14, 21)]
-    assert periods(later, later.summary).scales(1) == pytest.approx([0.5])
+    assert "Cannot tell: the periods have other days" in what_changed(later)
     assert not anomalies(earlier, data, ["fare"], cluster=cluster, **period(14))
     assert len(fit(data, 1, **asked).summary.dates) == 28 + bool(hour)

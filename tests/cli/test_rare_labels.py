@@ -7,12 +7,12 @@ import pytest
 
 from elastic_cp import InputError, Result, erase, fit, inspect, track
 from elastic_cp.client.results import label_tables
-from elastic_cp.client.results.comparison import compare
 from elastic_cp.client.results.summary import Origin
 from elastic_cp.model.block import Block
 from elastic_cp.tensor.labelling import users
 from tests.cli.running import TAP_MODES, taps
-from tests.client.handmade import even_matrices, write_result
+from tests.cli.travellers import what_changed
+from tests.client.handmade import even_matrices, labels_in, write_result
 
 ADDRESS = "ann@example.org"
 MONDAY = pd.Timestamp("2025-03-03")
@@ -30,7 +30,7 @@ def passed_on(result, folder, **options):
     copy = result.strip(folder / "copy", overwrite=True, all_components=True, **options)
     track([result, result], out=folder / "track.html")
     pages = [result.report(**options), copy.report(), copy.path / "result.json", folder / "track.html"]
-    labels = [pq.read_table(path)["label"].to_pylist() for path in copy.path.rglob("*.parquet")]
+    labels = [labels_in(path) for path in copy.path.rglob("*.parquet")]
     labels.append(label_tables.unpacked(copy.summary.common_labels))
     return "".join([str(labels), result._repr_html_(), *(path.read_text() for path in pages)])
 
@@ -87,8 +87,8 @@ def test_a_label_that_has_gained_riders_does_not_show_its_only_earlier_one(clust
     earlier = copy.previous_factor("station")["label"].to_pylist()
     assert ADDRESS not in earlier and "Mill Lane" in earlier
     for each in (result, copy):
-        compared = compare(each, "station")
-        assert ADDRESS not in map(compared.name, range(len(compared.now)))
+        assert ADDRESS not in what_changed(each)
+    assert ADDRESS not in copy.sums("earlier").labels["station"].to_list()
     assert "is new" not in copy.report().read_text()
     copy = result.strip(tmp_path / "public", all_components=True, public="station")
     assert ADDRESS in copy.previous_factor("station")["label"].to_pylist()

@@ -40,7 +40,7 @@ def chain(cluster, tmp_path_factory):
 
 def test_a_result_has_its_own_sums_and_those_of_the_weeks_before(chain):
     ((own,), (earlier,)) = sums_in(chain[2]), sums_in(chain[2], "earlier")
-    assert list(own.columns) == ["%day", "%hour", "station", "fare", "%sum", "%unknown"]
+    assert list(own.columns) == ["label", "%day", "%hour", "station", "fare", "%sum", "%unknown"]
     assert by_day(own, "station") == counted(with_rare(2), "station")
     assert by_day(earlier, "fare") == counted(pd.concat([with_rare(0), with_rare(1)]), "fare")
 
@@ -64,8 +64,8 @@ def test_a_window_of_a_dataset_needs_no_earlier_sums(cluster, tmp_path):
 def test_a_stripped_copy_has_one_public_mode_in_each_table(chain, tmp_path):
     copy = chain[1].strip(tmp_path / "copy")
     for whose, taps in (("own", with_rare(1)), ("earlier", with_rare(0))):
-        tables = {tuple(own.columns[:-2]): own for own in sums_in(copy, whose)}
-        assert tables.keys() == {("%day", "%hour"), ("%day", "station"), ("%day", "fare")}
+        tables = {tuple(own.columns[1:-2]): own for own in sums_in(copy, whose)}
+        assert {("%day", "station"), ("%day", "fare")} <= tables.keys() and max(map(len, tables)) == 2
         assert by_day(tables["%day", "station"], "station") == counted(taps[taps.station != RARE], "station")
     assert all("fare" not in own for own in sums_in(chain[1].strip(tmp_path / "less", omit="fare")))
     assert not sums_in(chain[1].strip(tmp_path / "undated", omit="hour-of-week"))

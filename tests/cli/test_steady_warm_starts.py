@@ -5,7 +5,7 @@ import pytest
 
 from elastic_cp import fit
 from tests.cli.alike_weeks import MODES, Outage, at, week
-from tests.client.handmade import write_result
+from tests.client.handmade import add_sums, write_result
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -23,7 +23,7 @@ def test_a_components_fall_is_told_though_its_main_station_was_mostly_dark(clust
     taps = outage.taken_from(week(1))
     taps = taps[(taps.card.str[1:].astype(int) % 3 > 0) | (taps.index % 10 >= 3)]
     changes = fit(taps, cluster=cluster, warm_start=earlier, unknown=outage.listed).summary.changes
-    ratios = sorted((each.after or 0) / each.expected for each in changes)
+    ratios = sorted(1 + each.change for each in changes)
     assert ratios == pytest.approx([0.7, 1, 1], abs=0.04)
 
 
@@ -36,20 +36,21 @@ def alike_patterns(tmp_path, count=40, scale=1.0):
     labels = {f"mode{mode + 1}": list(range(size)) for mode, size in enumerate(counts.shape)}
     factors = [stations / weights, hours, fares]
     earlier = write_result(tmp_path / "earlier", labels, factors, weights.tolist(), value="value")
+    add_sums(earlier.path, "own", labels, factors, weights)
     return counts, weights, earlier
 
 
 @pytest.mark.parametrize("stations", [40, 20_000])
 def test_the_same_counts_show_no_change_in_patterns_that_are_alike(cluster, tmp_path, stations):
-    counts, weights, earlier = alike_patterns(tmp_path, stations)
+    counts, _, earlier = alike_patterns(tmp_path, stations)
     changes = fit(counts, cluster=cluster, warm_start=earlier).summary.changes
-    assert [float(each.after) for each in changes] == pytest.approx(weights.tolist(), rel=0.05)
+    assert [each.change for each in changes] == pytest.approx([0] * 3, abs=0.001)
 
 
-def test_the_noise_of_dividing_them_is_in_the_standard_error(cluster, tmp_path):
+def test_the_noise_of_dividing_them_is_in_the_interval(cluster, tmp_path):
     counts, _, earlier = alike_patterns(tmp_path, scale=0.01)
     drawn = np.random.default_rng(1).poisson(counts)
     *alike, other = fit(drawn, cluster=cluster, warm_start=earlier).summary.changes
     for each in alike:
-        assert each.standard_error > max(0.03 * each.before, abs(each.after - each.before) / 3)
-    assert other.standard_error < 0.01 * other.before
+        assert each.low < -0.06 and each.high > 0.06 and not each.listed
+    assert abs(other.change) < 0.03

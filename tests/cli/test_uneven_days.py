@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 
 import numpy as np
 import pandas as pd
@@ -11,7 +12,8 @@ from elastic_cp import DaysLeftOut, Result, anomalies, fit
 from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of, what_changed
 
 HOUR, WEEK = pd.Timedelta(hours=1), pd.Timedelta(weeks=1)
-NOT_COMPARED = "Days were not compared; name the period"
+NOT_COMPARED = "were not compared; name the period"
+LEFT_OUT = "is left out on both sides"
 SECOND_WEEK = {"since": "2025-03-10", "until": "2025-03-16"}
 
 
@@ -31,13 +33,17 @@ def format_1_fortnight(cluster, folder):
     fields = json.loads((path := folder / "result.json").read_text()) | {"format": 1, "inputs": []}
     del fields["total"], fields["slight_dates"]
     path.write_text(json.dumps(fields))
+    shutil.rmtree(folder / "sums")
     return Result(folder)
 
 
 def test_an_earlier_releases_fortnight_from_dawn_gives_no_figure_for_a_day(cluster, tmp_path):
     old, rows = format_1_fortnight(cluster, tmp_path / "old"), taps(MONDAY + 2 * WEEK, 14, seed=1)
     opening = what_changed(fit(rows, warm_start=old, cluster=cluster))
-    assert not re.search("Monday|than the calendar", opening) and NOT_COMPARED in opening
+    assert (
+        not re.search("Monday|(fewer|more) taps", opening)
+        and "Mon 2025-03-24 to Sun 2025-03-30, against" in opening
+    )
 
 
 def test_an_earlier_releases_fortnight_from_dawn_gives_no_anomaly(cluster, tmp_path):
@@ -53,11 +59,12 @@ def test_a_cut_in_the_only_date_of_a_weekday_is_known(cluster):
 @pytest.mark.parametrize("order", [1, -1])
 def test_so_is_one_at_either_end_of_either_week(cluster, start, hours, order):
     periods = [period(MONDAY, 168), period(MONDAY + WEEK + start * HOUR, hours, 1)][::order]
-    assert NOT_COMPARED in what_changed(warm(cluster, *periods))
+    assert (NOT_COMPARED if order > 0 else LEFT_OUT) in what_changed(warm(cluster, *periods))
 
 
 def test_a_last_day_that_always_ends_early_is_no_cut(cluster):
-    assert NOT_COMPARED not in what_changed(warm(cluster, period(MONDAY, 160), period(MONDAY + WEEK, 160, 1)))
+    opening = what_changed(warm(cluster, period(MONDAY, 160), period(MONDAY + WEEK, 160, 1)))
+    assert "None of these changed" in opening and "Sunday" not in opening
 
 
 def with_late_taps(count):
@@ -125,7 +132,8 @@ def test_a_change_that_the_lengths_do_not_explain_is_listed_beside_a_cut(cluster
 def test_a_weekday_that_is_new_is_not_given_for_one_date(cluster):
     opening = what_changed(warm(cluster, taps(days=5), taps(MONDAY + WEEK, 14, seed=1)))
     assert (
-        "earlier period, and so not compared: Saturday, Sunday" in opening and opening.count("Saturday") == 1
+        "not compared: Sat 2025-03-15, Sun 2025-03-16, Sat 2025-03-22" in opening
+        and "Saturday" not in opening
     )
 
 
@@ -144,7 +152,7 @@ def test_sundays_of_short_service_are_days(cluster):
     february = fit(served("2025-02-01", 28, seed=0), 3, modes=BY_HOUR, cluster=cluster)
     march = served("2025-03-01", 31, seed=1)
     opening = what_changed(fit(march, warm_start=february, cluster=cluster))
-    assert "5 Sundays after 4" in opening and "Sunday has" not in opening
+    assert "None of these changed" in opening and "Sunday has" not in opening
     for rows in (march, served("2025-03-03", 7, seed=2)):
         assert not list(anomalies(february, rows, ["station", "weekday"]))
 
@@ -155,7 +163,7 @@ def test_dates_that_are_kept_back_leave_the_calendar_and_a_gap_known(cluster, tm
     result = warm(cluster, *months, ["card", "station", "time:weekday"])
     stripped = result.strip(tmp_path / "stripped")
     opening = what_changed(stripped)
-    assert "3 Wednesdays after 4" in opening and "None of these changed" in opening
+    assert "not compared: Wednesday" in opening and "None of these changed" in opening
     assert "2025-0" not in (stripped.path / "result.json").read_text()
     assert "nothing on a Wednesday" in text_of(result) and "2025-0" not in text_of(result)
 
@@ -171,7 +179,8 @@ def test_weekdays_without_a_0_keep_their_numbers(cluster):
 def test_no_change_that_a_cut_has_made_is_listed(cluster, tmp_path, hours):
     result = warm(cluster, period(MONDAY, hours[0]), period(MONDAY + 2 * WEEK, hours[1], 1))
     for opening in map(what_changed, (result, result.strip(tmp_path / "stripped"))):
-        assert NOT_COMPARED in opening and not re.search(r"(?<!input) has [\d,]+ (more|fewer)", opening)
+        assert NOT_COMPARED in opening or LEFT_OUT in opening
+        assert not re.search(r"has [\d,]+ (more|fewer)", opening)
 
 
 def test_files_with_the_same_hours_each_count(tmp_path):
@@ -232,7 +241,7 @@ def test_a_holiday_that_since_names_is_no_late_rows(cluster):
     rows = pd.concat([taps("2025-04-03", 1, scale=0.1), taps("2025-04-04", seed=1)])
     earlier = fit(taps(), 3, modes=BY_HOUR, cluster=cluster)
     result = fit(rows, warm_start=earlier, cluster=cluster, since="2025-04-03")
-    assert "2 Thursdays after 1" in what_changed(result)
+    assert re.search(r"Thursday has [\d,]+ fewer", what_changed(result))
     found = anomalies(earlier, rows, ["station", "weekday"], since="2025-04-03")
     assert [each.labels for each in found] == [{"station": None, "weekday": 3}]
 

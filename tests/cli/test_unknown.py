@@ -189,9 +189,9 @@ def test_an_outage_is_no_change(fit, first_week, tmp_path):
     declared, undeclared = (fit(warm_start=first_week, **week(1), unknown=own) for own in (outages(), None))
     assert "Vanished stations" in page(undeclared) and "Vanished stations" not in page(declared)
     assert "count as unknown" in page(declared)
-    assert min(each.after / each.expected for each in undeclared.summary.changes) < 0.96
-    told = [each.after / each.expected for each in declared.summary.changes]
-    assert min(told) > 0.97 and max(told) < 1.05  # The first week knows nothing of S0.
+    assert min(1 + each.change for each in undeclared.summary.changes) < 0.96
+    told = [1 + each.change for each in declared.summary.changes]
+    assert min(told) > 0.97 and max(told) < 1.05
 
 
 @pytest.mark.parametrize("by", [["station"], ["station", "weekday"], ["station", "hour-of-week"]])

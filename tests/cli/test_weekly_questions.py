@@ -3,10 +3,9 @@
 import secrets
 
 import pytest
-from msgspec.structs import replace
 
 from elastic_cp import InputError, anomalies, fit, save_keys
-from elastic_cp.client.results.changes import with_told_changes
+from elastic_cp.client.results.counts import with_changes
 from elastic_cp.client.results.folder import ResultFolder
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
 from tests.client.test_report import what_changed
@@ -69,12 +68,9 @@ def test_keys_are_saved_in_a_new_folder(cluster, tmp_path):
 def test_the_filling_of_a_dark_station_moves_no_components_count(cluster, monkeypatch):
     first, outage = fit(week(0), 3, cluster=cluster, modes=MODES), Outage("Stop 09", at(7), at(13))
     later = fit(outage.taken_from(week(1)), cluster=cluster, warm_start=first, unknown=outage.listed)
-    result = ResultFolder(later.path)
-    changes = [replace(each, after=each.before, expected=None) for each in result.summary.changes]
-    result.summary = replace(result.summary, changes=changes)
-    rows = later.matrix("station").copy()
+    result, rows = ResultFolder(later.path), later.matrix("station").copy()
     rows[later.labels("station").to_pylist().index("Stop 09")] += 0.5
     overfilled = {"station": rows / 1.5}
     monkeypatch.setattr(result, "matrix", lambda mode: overfilled.get(mode, later.matrix(mode)))
-    told = with_told_changes(result).changes
-    assert [each.after for each in told] == pytest.approx([each.before for each in changes], rel=0.01)
+    told = [each.change for each in with_changes(result).changes]
+    assert told == pytest.approx([each.change for each in later.summary.changes], abs=0.005)

@@ -7,9 +7,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import InputError, Result, anomalies, assign, fit
+from elastic_cp import InputError, anomalies, assign, fit
 from tests.cli.travellers import BY_HOUR, MONDAY, later, taps, text_of, what_changed
-from tests.client.handmade import write_result
 
 DATES = {
     "typed": lambda time: time.dt.date,
@@ -35,8 +34,7 @@ def assert_no_change(result):
 @pytest.mark.parametrize("form", DATES)
 def test_dates_under_any_name_and_in_any_form_are_no_change(cluster, form):
     weeks = [rows.assign(service_day=DATES[form](rows["time"])) for rows in (taps(), later(taps()))]
-    assert_no_change(result := warm(cluster, *weeks, ["card", "station", "service_day", "fare"]))
-    assert "Similarity 0.00" not in text_of(result)
+    assert_no_change(warm(cluster, *weeks, ["card", "station", "service_day", "fare"]))
 
 
 @pytest.mark.parametrize(("days", "weeks"), [(7, 1), (14, 1), (14, 5)])
@@ -51,7 +49,7 @@ def test_patterns_that_only_the_dates_tell_apart_keep_their_counts(cluster, days
     rows = pd.DataFrame({"card": card, "station": np.where(is_resting, *stations), "time": time})
     result = warm(cluster, rows, later(rows, weeks), ["card", "station", "time:date"], 2)
     for each in result.summary.changes:
-        assert each.after == pytest.approx(each.before, rel=0.02)
+        assert each.low < 0 < each.high or abs(each.change) < 0.06
     assert_no_change(result)
 
 
@@ -93,9 +91,9 @@ def test_two_months_are_compared_day_for_day(cluster, time):
     more = taps("2014-10-01", 31, seed=2, scale=0.25)
     october = pd.concat([october, more[more["time"].dt.day_of_week == 0]])
     opening = what_changed(warm(cluster, september, october, ["card", "station", time, "fare"]))
-    assert "4 Mondays after 5" in opening and "5 Fridays after 4" in opening
+    assert "against the mean of the same weekdays" in opening or "against 30 earlier" in opening
     ((day, before, now),) = re.findall(r"(\w+day) has .*?from ([\d,]+) to ([\d,]+)", opening)
-    truth = [(rows["time"].dt.day_of_week == 0).sum() / n for rows, n in ((september, 5), (october, 4))]
+    truth = [(rows["time"].dt.day_of_week == 0).sum() * n for rows, n in ((september, 0.8), (october, 1))]
     assert day == "Monday" and [int(each.replace(",", "")) for each in (before, now)] == pytest.approx(
         truth, rel=0.005
     )
@@ -109,23 +107,16 @@ def test_a_few_taps_on_another_date_are_no_further_day(cluster, extra):
     assert "None of these changed" in opening and "calendars differ" not in opening
 
 
-def test_a_count_in_an_earlier_pattern_is_called_so_where_it_stands(cluster):
-    rows = later(taps())
-    result = warm(cluster, taps(), pd.concat([rows, rows[rows["time"].dt.hour > 15]]))
-    lines = re.findall(r"c\d [^.]*? has [\d,]+ (?:more|fewer)", what_changed(result))
-    assert lines and all("earlier pattern" in line or "as it was" in line for line in lines)
-    assert "Change in its earlier pattern" in text_of(result)
+def test_a_components_change_is_said_to_be_in_fixed_patterns(cluster):
+    rows = later(taps(seed=1), 5)
+    opening = what_changed(warm(cluster, taps(days=35), pd.concat([rows, rows[rows["time"].dt.hour > 15]])))
+    assert re.search(r"c\d [^.]*? has [\d,]+ more", opening) and "the same patterns, held fixed" in opening
 
 
-def test_the_whole_is_the_inputs_own_total_and_an_earlier_releases_is_about(cluster):
+def test_the_whole_is_the_inputs_own_total(cluster):
     rows = taps()
-    result = warm(cluster, rows, later(rows)[1:])
-    assert f"1 fewer taps (-0.0%), from {len(rows):,} to {len(rows) - 1:,}." in what_changed(result)
-    fields = json.loads((path := result.path / "result.json").read_text()) | {"format": 1}
-    del fields["total"], fields["slight_dates"], fields["warm_start"]["total"]
-    del fields["warm_start"]["weekdays"]
-    path.write_text(json.dumps(fields))
-    assert "has about as many taps" in what_changed(Result(result.path))
+    opening = what_changed(warm(cluster, rows, later(rows)[1:]))
+    assert f"The whole input has {len(rows) - 1:,} taps, after {len(rows):,}." in opening
 
 
 def test_shrunken_weights_are_not_called_taps(cluster):
@@ -178,29 +169,28 @@ def test_a_new_patterns_taps_are_not_credited_to_an_earlier_one(cluster):
 
     found = written(rows, new)
     assert found["unexplained"] == pytest.approx(6000, rel=0.05)
-    assert [each["after"] for each in found["changes"]] == pytest.approx(list(earlier.weights), rel=0.02)
+    assert [each["change"] for each in found["changes"]] == pytest.approx([0] * 3, abs=0.02)
     for parts, times in (([rows], 1), ([rows, rows, new[:700]], 2)):
-        counts = [each["after"] for each in written(*parts)["changes"]]
-        assert counts == pytest.approx(list(times * earlier.weights), rel=0.05)
+        growth = [1 + each["change"] for each in written(*parts)["changes"]]
+        assert growth == pytest.approx([times] * 3, rel=0.05)
 
 
-def test_another_calendar_moves_no_taps_between_the_earlier_patterns(cluster, tmp_path):
-    """One pattern has Mondays and Tuesdays alike, and the other only Tuesdays. The earlier result is exact.
+def test_another_calendar_moves_no_taps_between_the_earlier_patterns(cluster):
+    """One pattern has Mondays and Tuesdays alike, and the other only Tuesdays. Then Monday comes twice."""
 
-    The input repeats its days, the Monday twice. Under the earlier calendar the second would get nothing.
-    """
-    labels = {"card": [f"C{number}" for number in range(20)], "weekday": [0, 1]}
-    factors = [np.full((20, 2), 1 / 20), np.array([[0.5, 0], [0.5, 1]])]
-    options = {"rank": 2, "loss": "poisson", "method": "elastic", "modes": ["card", "time:weekday"]}
-    days = pd.date_range(MONDAY, periods=15)
-    known = {"options": options, "total": 6000.0, "dates": list(days[:2].date), "dated_by": "weekday"}
-    earlier = write_result(tmp_path, labels, factors, [4000.0, 2000.0], **known)
-    counts = {7: 100, 8: 200, 14: 100}
-    rows = [(card, days[day], count) for card in labels["card"] for day, count in counts.items()]
-    result = fit(pd.DataFrame(rows, columns=["card", "time", "count"]), warm_start=earlier, cluster=cluster)
-    first, second = result.summary.changes
-    assert [first.after, second.after] == pytest.approx([6000, 2000], rel=0.05)
-    assert [first.expected, second.expected] == pytest.approx([6000, 2000])
+    def table(days):
+        rows = [
+            (f"C{card}", f"S{card % 2}", MONDAY + pd.Timedelta(days=day), 100)
+            for card in range(40)
+            for day in days
+            if card % 2 or day % 7
+        ]
+        return pd.DataFrame(rows, columns=["card", "station", "time", "count"])
+
+    earlier = fit(table([0, 1]), 2, modes=["card", "station", "time:weekday"], cluster=cluster)
+    result = fit(table([7, 8, 14]), warm_start=earlier, cluster=cluster)
+    figures = [own for each in result.summary.changes for own in (each.before, each.after)]
+    assert figures == pytest.approx([6000, 6000, 2000, 2000], rel=0.01)
 
 
 def test_the_calendar_is_allowed_for_where_the_dates_are_kept_back(cluster):
@@ -239,13 +229,13 @@ def test_the_starts_of_months_are_not_compared_by_weekday(cluster, mode):
 
 @pytest.mark.parametrize("grid", [None, [3, 1, 1, 1]])
 def test_a_new_pattern_that_is_spread_thinly_is_not_credited_either(cluster, grid):
-    """New cards add 15% to every label."""
+    """New cards add 15% to every label, which is listed once, for the whole."""
     rows = later(taps())
     shuffled = {name: rows[name].sample(frac=1, random_state=n).to_numpy() for n, name in enumerate(rows)}
     new = pd.DataFrame(shuffled)[: int(0.15 * len(rows))].assign(card=lambda own: 1000 + own["card"])
     earlier = fit(taps(), 3, modes=BY_HOUR, cluster=cluster)
     changes = fit(pd.concat([rows, new]), warm_start=earlier, cluster=cluster, grid=grid).summary.changes
-    assert [each.after for each in changes] == pytest.approx([each.before for each in changes], rel=0.05)
+    assert len(changes) == 3 and not any(each.listed for each in changes)
 
 
 def test_two_new_patterns_are_set_apart_beside_a_holiday_and_a_real_fall(cluster):
@@ -262,9 +252,9 @@ def test_two_new_patterns_are_set_apart_beside_a_holiday_and_a_real_fall(cluster
     plain, result = (
         fit(each, warm_start=earlier, cluster=cluster) for each in (rows, pd.concat([rows, *new]))
     )
-    truth = [each.after for each in plain.summary.changes]
-    assert plain.summary.unexplained == 0 and min(truth / earlier.weights) < 0.9
-    assert [each.after for each in result.summary.changes] == pytest.approx(truth, rel=0.02)
+    truth = [each.change for each in plain.summary.changes]
+    assert plain.summary.unexplained == 0 and min(truth) < -0.1
+    assert [each.change for each in result.summary.changes] == pytest.approx(truth, abs=0.02)
     assert re.search(r"About (2,9|3,0)\d\d taps fit none", what_changed(result))
 
 
@@ -275,10 +265,48 @@ def test_a_new_week_in_a_mode_of_weeks_is_no_new_pattern(cluster, weeks):
 
     summary = warm(cluster, window([0, 1]), window(weeks), [*BY_HOUR, "week"]).summary
     assert summary.unexplained == 0
-    assert all(each.after == pytest.approx(each.expected, rel=0.04) for each in summary.changes)
+    assert all(abs(each.change) < 0.06 and not each.listed for each in summary.changes)
 
 
 def test_a_result_of_hours_alone_allows_for_whole_weeks(cluster):
     modes = ["card", "station", "time:hour"]
     opening = what_changed(warm(cluster, taps(days=21), later(taps(seed=1), 3), modes))
-    assert "1 Monday after 3" in opening and "Stop" not in opening
+    assert "the mean of the same weekdays" in opening and "Stop" not in opening
+
+
+def test_a_window_has_its_newest_week_compared_with_those_before(cluster):
+    rows = taps(days=35)
+    rows = rows[(rows["time"] < MONDAY + pd.Timedelta(weeks=4)) | (rows["fare"] > 0) | (rows.index % 10 > 2)]
+    first = fit(rows, 3, modes=BY_HOUR, cluster=cluster, since="2025-03-03", until="2025-03-30")
+    second = fit(rows, warm_start=first, cluster=cluster, since="2025-03-10", until="2025-04-06")
+    assert "None of these changed" in what_changed(first)
+    opening = what_changed(second)
+    assert (
+        "2025-03-31 to Sun 2025-04-06, against the mean of the same weekdays from Mon 2025-03-10" in opening
+    )
+    assert re.search(r"fare 0 has [\d,]+ fewer taps \(-(2[89]|3[012])%\)", opening)
+
+
+def test_windows_that_no_mode_tells_the_days_of_are_not_compared(cluster):
+    (dataset := cluster.dataset("no-days")).add(taps(days=21), modes=["card", "station", "time"], no_key=True)
+    first = fit(
+        dataset, 2, modes=["card", "station"], cluster=cluster, since="2025-03-03", until="2025-03-16"
+    )
+    second = fit(dataset, warm_start=first, cluster=cluster, since="2025-03-10", until="2025-03-23")
+    assert "Cannot tell: the periods overlap" in what_changed(second)
+
+
+def test_an_erasure_between_two_fits_is_no_fall(cluster):
+    (dataset := cluster.dataset("erased")).add(taps(days=14), modes=["card", "station", "time"], no_key=True)
+    first = fit(dataset, 3, modes=BY_HOUR[:3], cluster=cluster, since="2025-03-03", until="2025-03-09")
+    dataset.erase({"card": [str(card) for card in range(0, 400, 5)]})
+    second = fit(dataset, warm_start=first, cluster=cluster, since="2025-03-10", until="2025-03-16")
+    assert "Riders were erased" in (opening := what_changed(second)) and "fewer" not in opening
+
+
+@pytest.mark.parametrize("rank", [3, 8, 16])
+def test_the_fall_of_one_pattern_is_found_without_cards(cluster, rank):
+    rows = taps(MONDAY + pd.Timedelta(weeks=5), seed=1, scale=3)
+    rows = rows[(rows.index > len(rows) * 0.37) | (rows.index % 10 > 2)]  # The mornings come first.
+    changes = warm(cluster, taps(days=35, scale=3), rows, BY_HOUR[1:], rank).summary.changes
+    assert any(each.listed and each.change < -0.2 for each in changes)

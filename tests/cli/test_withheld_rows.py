@@ -42,7 +42,7 @@ def test_warm_starts_from_a_copy_list_no_change(cluster, copy):
         result = fit(with_long_numbers(number), cluster=cluster, warm_start=result)
         assert not result.summary.changed_components
         assert not listed_changes(result), what_changed(result)
-        assert ("the stations that strip withheld" in what_changed(result)) == (number == 1)
+        assert ("left out on both sides" in what_changed(result)) == (number == 1)
 
 
 def test_a_busy_station_is_not_taken_for_a_rare_one_that_was_withheld(cluster, tmp_path):

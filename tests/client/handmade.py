@@ -9,8 +9,12 @@ import pyarrow.parquet as pq
 
 from elastic_cp import Result
 from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.sum_files import write_sums
 from elastic_cp.client.results.summary import FORMAT, SavedVersion, Summary
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.users import SHOWN_BY_NAME
+from elastic_cp.tensor.sums.tables import DAY, HOUR, Sums, Table
 
 FORMULAS = {
     "poisson": lambda x, m: m - x * np.log(m + 1e-10),
@@ -102,3 +106,22 @@ def write_result(folder, labels, matrices, weights, dense=None, loss="poisson", 
     )
     msgspec.structs.replace(summary, **changes).write(folder)
     return Result(folder)
+
+
+def add_sums(folder, whose, labels, matrices, weights, first=None):
+    """The model's rounded sums over its first mode, as a week from `first` if it has a mode of hours."""
+    cells, axes = np.round(dense_model(weights, matrices).sum(axis=0)), list(labels)[1:]
+    named = {axis: Labels.from_strings(label_tables.texts_of(pa.array(labels[axis]))) for axis in axes}
+    if first:
+        at, hours = axes.index("hour-of-week"), np.argsort(labels["hour-of-week"])
+        cells = np.moveaxis(cells, at, 0)[hours].reshape(7, 24, *np.delete(cells.shape, at))
+        del named["hour-of-week"]
+        named = {DAY: Labels(day_of(first) + np.arange(7)), HOUR: Labels(np.arange(24)), **named}
+    write_sums(folder, whose, Sums(named, (Table(tuple(named), cells),)))
+
+
+def labels_in(path):
+    """Of any Parquet file in a result: a factor's, or all that a table of sums has."""
+    table = pq.read_table(path)
+    names = table.column_names[:-2] if "%sum" in table.column_names else ["label"]
+    return [label for name in names for label in table[name].to_pylist()]

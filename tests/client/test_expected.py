@@ -1,5 +1,6 @@
 """`expected` against sums over the dense model."""
 
+import contextlib
 import datetime
 import itertools
 
@@ -14,7 +15,7 @@ from elastic_cp.client.api import expecting
 from elastic_cp.client.api.expecting import expected
 from elastic_cp.client.results import sums
 from elastic_cp.client.results.factor import Factor
-from tests.client.handmade import dense_model, random_matrices, write_result
+from tests.client.handmade import dense_model, even_matrices, random_matrices, write_result
 
 LABELS = {"card": list(range(200)), "station": ["=1+1", "Bank", "Zoo"], "hour-of-week": list(range(168))}
 WEIGHTS = [900.0, 300.0]
@@ -127,3 +128,11 @@ def test_a_label_is_no_formula_and_only_an_earlier_table_is_replaced(tmp_path):
 def test_refusals(tmp_path, changes, asked, cause):
     with pytest.raises(InputError, match=cause):
         expected(made(tmp_path, **changes)[0], **{"by": ["station"]} | asked)
+
+
+@pytest.mark.parametrize(("total", "is_refused"), [(102.0, False), (170.0, True)])
+def test_sums_that_a_ridge_has_shrunk_are_refused(tmp_path, total, is_refused):
+    labels, options = {"card": list(range(30)), "fare": ["a", "b", "c"]}, {"ridge": 0.01}
+    result = write_result(tmp_path, labels, even_matrices(labels, 1), [100.0], total=total, options=options)
+    with pytest.raises(InputError, match="--ridge") if is_refused else contextlib.nullcontext():
+        assert sum(expected(result, ["fare"])["expected"].to_pylist()) == pytest.approx(100)

@@ -8,7 +8,7 @@ import pytest
 
 from elastic_cp import InputError
 from elastic_cp.client.results.summary import Origin
-from tests.client.handmade import even_matrices, write_result
+from tests.client.handmade import even_matrices, labels_in, write_result
 from tests.client.test_report import Page, numbered
 
 WEIGHTS = [3000.0, 1000.0]
@@ -22,7 +22,7 @@ def result_with(folder, labels, **changes):
 def shared(result, folder, **options):
     """All text of the report, of the stripped result, and of its report."""
     stripped = result.strip(folder / "stripped", overwrite=True, **options)
-    tables = [str(pq.read_table(path)["label"].to_pylist()) for path in stripped.path.rglob("*.parquet")]
+    tables = [str(labels_in(path)) for path in stripped.path.rglob("*.parquet")]
     files = [result.report(**options), stripped.report(), stripped.path / "result.json"]
     return "\n".join([*tables, *(path.read_text() for path in files)])
 

@@ -1,5 +1,7 @@
 import datetime
+import json
 import re
+import shutil
 from html.parser import HTMLParser
 
 import numpy as np
@@ -9,10 +11,12 @@ import pytest
 from elastic_cp import InputError, Result, assign
 from elastic_cp.client.pages import index
 from elastic_cp.client.results import factor
-from elastic_cp.client.results.comparison import with_similarities
-from elastic_cp.client.results.summary import Change, Event, Fingerprint, Origin
+from elastic_cp.client.results.counts import with_changes
+from elastic_cp.client.results.filling import Filling
+from elastic_cp.client.results.similarity import similarities
+from elastic_cp.client.results.summary import Event, Fingerprint, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
-from tests.client.handmade import even_matrices, random_matrices, write_result
+from tests.client.handmade import add_sums, even_matrices, random_matrices, write_result
 
 
 class Page(HTMLParser):
@@ -44,15 +48,9 @@ def test_report_compares_with_the_warm_start_by_label(tmp_path):
     events = [Event(0, "failure", "node-3 was lost")]
     earlier = {**LABELS, "station": ["Closed", *LABELS["station"][1:]]}
     before = {mode: labels[::-1] for mode, labels in earlier.items()}, [m[::-1] for m in matrices()]
-    result = warm_result(tmp_path, LABELS, matrices(), WEIGHTS, *before, [200.0, 200.0], events=events)
-    text = Page(result.report()).text
-    for expected in (
-        "Closed (gone) -100.0 pt",
-        "Similarity 0.00",
-        "Similarity 1.00",
-        "node-3 was",
-    ):
-        assert expected in text
+    result = warm_result(tmp_path, LABELS, matrices(), WEIGHTS, *before, WEIGHTS, events=events)
+    text = " ".join(Page(result.report()).text.split())
+    assert "Closed has no taps, after 300" in text and "Stop 4 has" not in text and "node-3 was" in text
 
 
 def test_report_works_for_signed_factors_without_any_hours(tmp_path):
@@ -97,15 +95,21 @@ def test_no_persons_label_is_shown_whatever_the_sizes(tmp_path, people, others):
         assert any(name in text for name in names)
 
 
-def warm_result(folder, labels, now, weights, old_labels, before, old_weights, has_counts=True, **changes):
-    dates = [datetime.date(2025, 3, 3), datetime.date(2025, 3, 9)]
-    origin = Origin("results/secret-1", "earlier", 1, old_weights, dates, has_counts, sum(old_weights))
+def warm_result(folder, labels, now, weights, old_labels, before, old_weights, **changes):
+    """Two weeks whose rows are just what their models give."""
+    monday, is_dated = datetime.date(2025, 3, 3), "hour-of-week" in list(labels)[1:]
+    dates = [monday + datetime.timedelta(day) for day in range(14)] * is_dated
+    origin = Origin("results/secret-1", "earlier", 1, old_weights, dates[:1] + dates[6:7])
     gone = [str(label) for own in old_labels.values() for label in own]
-    write_result(folder, labels, now, weights, gone=gone, warm_start=origin, total=sum(weights), **changes)
+    known = {"gone": gone, "warm_start": origin, "total": sum(weights), "dates": dates[7:]}
+    write_result(folder, labels, now, weights, **known | changes)
+    add_sums(folder, "own", labels, now, weights, is_dated and dates[7])
+    add_sums(folder, "earlier", old_labels, before, old_weights, is_dated and monday)
     old = write_result(folder / "old", old_labels, before, old_weights)
     (folder / "previous").mkdir()
     for mode in list(labels)[1:]:
         pq.write_table(old.factor(mode), folder / f"previous/{mode}.parquet")
+    with_changes(Result(folder)).write(folder)
     return Result(folder)
 
 
@@ -115,62 +119,64 @@ def what_changed(result, **options):
 
 def test_an_equal_total_is_not_called_fewer(tmp_path):
     same = (LABELS, matrices(), [3000.0, 1000.0])
-    result = warm_result(tmp_path, *same, *same, changes=[Change(0, 3000, 3000), Change(1, 1000, 1000)])
-    assert "The whole input has as many taps as before, 4,000." in what_changed(result)
+    assert "The whole input has 4,000 taps, after 4,000." in what_changed(warm_result(tmp_path, *same, *same))
 
 
-@pytest.mark.parametrize(("standard_error", "is_listed"), [(0, True), (2000, False)])
-def test_a_change_that_sampling_could_have_made_is_not_listed(tmp_path, standard_error, is_listed):
-    same, counted = (
-        (LABELS, matrices(), [3e6, 5e4]),
-        [Change(0, 3e6, 3e6), Change(1, 5e4, 55e3, standard_error)],
+def test_an_earlier_releases_result_claims_no_change(tmp_path):
+    same = (LABELS, matrices(), [3000.0, 1000.0])
+    path = warm_result(tmp_path, *same, *same).path / "result.json"
+    shutil.rmtree(tmp_path / "sums")
+    claims = {"changes": [{"component": 0, "before": 1, "after": 9, "standard_error": 0}], "unexplained": 50}
+    path.write_text(
+        json.dumps(json.loads(path.read_text()) | claims | {"format": 4, "changed_components": [1]})
     )
-    assert (
-        "5,000 more taps" in what_changed(warm_result(tmp_path, *same, *same, changes=counted))
-    ) == is_listed
+    result = Result(tmp_path)
+    assert (result.summary.changes, result.summary.changed_components) == ([], [])
+    assert what_changed(result).startswith("Cannot tell: an earlier release made this result")
+    assert not re.search("different pattern|fit none", Page(result.report()).text)
+
+
+def steady(seed=0):
+    """Twenty stations and two patterns, of which each has half of the day."""
+    labels = LABELS | {"station": numbered("Stop {}", 20), "hour-of-week": list(range(168))}
+    factors = random_matrices(labels, 2, seed)
+    factors[2] = np.stack([np.arange(168) % 24 < 12, np.arange(168) % 24 >= 12], axis=1) / 84
+    return labels, factors
 
 
 def test_a_warm_report_opens_with_taps_and_blames_no_group_whose_share_alone_moved(tmp_path):
-    renamed = {**LABELS, "station": [*LABELS["station"][:5], "Closed", *LABELS["station"][6:]]}
-    now, before = (LABELS, matrices(), [1000.0, 1010.0]), (renamed, matrices(), [3000.0, 1000.0])
-    counted, dates = (
-        [Change(0, 3000, 1020), Change(1, 1000, 990)],
-        [datetime.date(2025, 3, day) for day in range(10, 17)],
-    )
-    opening = what_changed(warm_result(tmp_path, *now, *before, changes=counted, dates=dates))
-    for expected in (
-        "Mon 2025-03-10 to Sun 2025-03-16, against Mon 2025-03-03 to Sun 2025-03-09.",
-        "The whole input has 1,990 fewer taps (-50%), from 4,000 to 2,010.",
-        "has 1,980 fewer taps (-66%), from 3,000 to 1,020",
-        "c0 Weekday mornings",
-        "Monday has 2,000 fewer taps (-67%)",
-        "The hour from 08:00 has 2,000 fewer taps",
-        "Closed has no taps, after 1,000",
-        "New stations Stop 4",
-        "Vanished stations Closed",
-    ):
-        assert expected in opening
-    marked, amounts = opening.split("to its earlier self")
-    assert "c1 Weekend middays" in marked and "c0" not in marked
-    assert "c1" not in amounts and "Saturday" not in amounts
+    labels, factors = steady()
+    opening = what_changed(warm_result(tmp_path, labels, factors, [1e6, 1e6], labels, factors, [2e6, 1e6]))
+    assert opening.startswith("Mon 2025-03-10 to Sun 2025-03-16, against Mon 2025-03-03 to Sun 2025-03-09.")
+    assert re.search(r"The whole input has [\d,]+ fewer taps \(-33%\)", opening)
+    assert re.search(r"c0 [^.]* has [\d,]+ fewer taps \(-50%\)", opening) and "c1" not in opening
+
+
+def test_new_and_vanished_stations_are_named_unless_they_have_a_trip_or_so(tmp_path):
+    def week(busy, rare):
+        counts = np.r_[np.full(20, 1000.0), 400, 2]
+        labels = {"card": list("abc"), "station": [*numbered("Stop {}", 20), busy, rare]}
+        return labels, [np.full((3, 1), 1 / 3), counts[:, None] / counts.sum()], [float(counts.sum())]
+
+    opening = what_changed(warm_result(tmp_path, *week("Pier", "Depot"), *week("Mill", "Yard")))
+    assert "New stations Pier Vanished stations Mill" in opening and not re.search("Depot|Yard", opening)
 
 
 def test_an_all_clear_names_what_was_compared_and_what_was_not(tmp_path):
-    same, counted = (LABELS, matrices(), WEIGHTS) * 2, [Change(0, 300, 300), Change(1, 100, 100)]
-    opening = what_changed(warm_result(tmp_path / "a", *same, changes=counted), hide="station")
-    assert "chance: components, days, hours of the day, fares." in opening
+    opening = what_changed(warm_result(tmp_path, *(LABELS, matrices(), WEIGHTS) * 2), hide="station")
+    assert "ordinarily vary: components, fares, days, hours of the day." in opening
     assert "not compared for riders, stations." in opening
-    assert "not compared for components, riders." in what_changed(warm_result(tmp_path / "b", *same))
 
 
-@pytest.mark.parametrize("how", [{"has_counts": False}, {"loss": "gaussian"}, {"options": {"ridge": 1}}])
-def test_weights_that_are_not_counts_are_not_compared(tmp_path, how):
-    if "options" in how:
-        how = {"options": how["options"] | {"method": "elastic"}}
-    result = warm_result(tmp_path, LABELS, matrices(), WEIGHTS, LABELS, matrices(), [9e3, 9e3], **how)
-    opening = what_changed(result)
-    assert "not compared for components, riders, stations, hours, fares." in opening
-    assert "fewer" not in opening and "None of these" not in opening
+@pytest.mark.parametrize("how", [{"loss": "gaussian"}, {"options": {"ridge": 1, "method": "elastic"}}])
+def test_components_whose_weights_are_not_counts_are_not_compared(tmp_path, how):
+    opening = what_changed(warm_result(tmp_path, *(LABELS, matrices(), WEIGHTS) * 2, **how))
+    assert "not compared for components, riders" in opening and "vary: stations, fares" in opening
+
+
+def test_values_that_may_be_no_counts_are_not_compared(tmp_path):
+    result = warm_result(tmp_path, *(LABELS, matrices(), WEIGHTS) * 2, loss="gaussian", value="degrees")
+    assert what_changed(result).startswith("Cannot tell: the values are not known to be counts")
 
 
 def test_a_small_station_that_halves_is_named_among_thousands_that_waver(tmp_path):
@@ -218,7 +224,9 @@ def test_a_long_index_keeps_the_busiest(tmp_path, monkeypatch):
     monkeypatch.setattr(factor, "PART_NUMBERS", 64)
     labels = {"card": numbered("P{}", 4), "station": list(range(300))}
     factors = random_matrices(labels, 2)
-    found = index.index(write_result(tmp_path, labels, factors, WEIGHTS), "station")
+    found = index.index(
+        result := write_result(tmp_path, labels, factors, WEIGHTS), "station", None, Filling(result)
+    )
     busiest = sorted(np.argsort(-factors[1] @ WEIGHTS)[:20])
     assert [entry.label for entry in found.entries] == [
         f"station {row}" for row in busiest
@@ -275,7 +283,7 @@ def test_similarities_do_not_read_the_long_mode_which_an_export_may_still_be_wri
     labels = {"card": numbered("P{}", 9), "hour": list(range(168))}
     result = warm_result(tmp_path, *(labels, random_matrices(labels, 2), WEIGHTS) * 2)
     result.files("card")[1].unlink()
-    assert with_similarities(result).similarities == [1, 1]
+    assert similarities(result) == [1, 1]
 
 
 def headings(result, **options):
@@ -308,3 +316,22 @@ def test_a_long_index_is_printed_too(tmp_path):
     labels = {"station": list(range(1200)), "fare": ["a", "b", "c"]}
     page = write_result(tmp_path, labels, random_matrices(labels, 2), WEIGHTS).report().read_text()
     assert re.search(r'<section id="index-1">\s*<h2>.*</h2>\s*<details [^>]* open>', page)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_components_name_takes_in_its_peak(tmp_path, seed):
+    labels, random = {"station": ["Hub"], "hour-of-week": list(range(168))}, np.random.default_rng(seed)
+    hours = np.outer(random.dirichlet(np.ones(7)), np.repeat(random.dirichlet(np.full(6, 0.5)), 4)).ravel()
+    hours[peak := random.integers(168)] = 1.1 * hours.max()
+    (name,) = headings(write_result(tmp_path, labels, [np.ones((1, 1)), hours[:, None] / hours.sum()], [9.0]))
+    span = ["nights", "mornings", "middays", "evenings", "nights"][np.digitize(peak % 24, [5, 10, 16, 20])]
+    assert span in name or "all hours" in name
+    assert not name.startswith("Weekend" if peak < 120 else "Weekday")
+
+
+@pytest.mark.parametrize(
+    ("counts", "hours"),
+    [({8: 90, 9: 80, 17: 60}, [8, 17]), ({8: 90, 17: 40}, [8]), ({23: 50, 0: 50}, [0]), ({3: 9}, [])],
+)
+def test_a_stations_busiest_hours_are_its_peaks(counts, hours):
+    assert index.peaks(np.bincount(list(counts), list(counts.values()), 24)) == hours

@@ -8,6 +8,7 @@ import tensorly
 
 from elastic_cp import InputError, Result
 from elastic_cp.client.pages.profiles import TOP_LABELS, profiles
+from elastic_cp.client.results.filling import Filling
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import dense_model, random_matrices, write_result
 
@@ -84,7 +85,9 @@ def test_many_row_groups_give_the_same_rows_and_the_same_largest_labels(tmp_path
     np.testing.assert_array_equal(result.matrix("a"), factors[0])
     assert result.labels("a").to_pylist() == labels["a"]
     largest = np.argsort(-factors[0], axis=0)[:TOP_LABELS].T.astype(str).tolist()
-    assert [profile.labels for profile in profiles(result, "a", np.ones(result.rank), None)] == largest
+    assert [
+        profile.labels for profile in profiles(result, "a", np.ones(result.rank), Filling(result))
+    ] == largest
 
 
 def test_a_summary_that_is_not_text_is_named_as_damaged(result):

@@ -7,7 +7,7 @@ import pytest
 from elastic_cp import InputError
 from elastic_cp.client.api.tracking import track
 from elastic_cp.client.results.summary import Origin
-from tests.client.handmade import write_result
+from tests.client.handmade import add_sums, write_result
 
 STATIONS = ["<b>Bank", "Harbour", "Mill Lane", "Zoo"]
 STILL = [0.0, 0.0, 0.5, 0.5]
@@ -17,9 +17,11 @@ def week(folder, number, columns, is_warm=False, mode="station", **changes):
     labels = {"card": [f"card-{number + card}" for card in range(30)], mode: STATIONS}
     matrices = [np.full((30, len(columns)), 1 / 30), np.transpose(columns)]
     origin = Origin("", f"job-{number - 1}", 2, []) if is_warm else None
-    weights = [100.0 * (number + 1)] + [100.0] * (len(columns) - 1)
+    weights = [1000.0 * (number + 1)] + [1000.0] * (len(columns) - 1)
     changes |= {"job": f"job-{number}", "warm_start": origin}
-    return write_result(folder / f"week-{number}", labels, matrices, weights, **changes)
+    result = write_result(folder / f"week-{number}", labels, matrices, weights, **changes)
+    add_sums(result.path, "own", labels, matrices, weights)
+    return result
 
 
 def moving(folder, **changes):
@@ -32,7 +34,10 @@ def test_small_steps_add_up_to_a_drift(tmp_path):
     cosines = [(1 - part) / np.hypot(part, 1 - part) for part in (0, 0.2, 0.4, 0.6)]
     np.testing.assert_allclose(table["similarity"], [*cosines, 1, 1, 1, 1], atol=1e-4)
     assert table["drifted"].to_pylist() == [False, False, True, True, *[False] * 4]
-    assert table["share"][:2].to_pylist() == [1 / 2, 2 / 3] and pq.read_table(tmp_path / "t.parquet") == table
+    assert (
+        table["share"][0].as_py() == pytest.approx(1 / 2) and pq.read_table(tmp_path / "t.parquet") == table
+    )
+    assert table["weight"][4:].to_pylist() == pytest.approx([1000] * 4, rel=0.01)
     page = (tmp_path / "t.html").read_text()
     assert "1 of 2 drifted" in page and "first in result 3" in page and "is now <bdi>Harbour</bdi>" in page
     assert "&lt;b&gt;Bank" in page and "<b>Bank" not in page and "card-" not in page and "week-" not in page
@@ -64,8 +69,9 @@ def test_a_cold_fit_is_matched_and_a_warm_one_keeps_its_numbers(tmp_path):
         [week(tmp_path, number, *each) for number, each in enumerate(series)], out=tmp_path / "t.html"
     )
     assert table["column"].to_pylist() == ["c0", "c1", "c1", None, "c1", "c0", "c0", "c0"]
-    assert table["drifted"].to_pylist() == [False, False, True, True, False, False, True, False]
-    assert "has no component for it" in (page := (tmp_path / "t.html").read_text()) and "come back" in page
+    assert table["drifted"].to_pylist() == [False, False, True, False, False, False, True, False]
+    assert table["change"][3].as_py() == pytest.approx(-1, abs=0.01)
+    assert "come back" in (tmp_path / "t.html").read_text()
 
 
 def test_refusals(tmp_path):

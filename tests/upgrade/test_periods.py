@@ -29,5 +29,5 @@ def test_working_days_of_riders_go_on_with_closed_and_value_is(release, tmp_path
     moved = path.rename(tmp_path / "moved.parquet")
     assert run_json("anomalies", earlier, moved, "--by", "station,weekday", "--earlier", moved, *told) == []
     warm = run_json("fit", moved, "--warm-start", earlier, "--out", tmp_path / "week-2", *told)
-    assert warm["options"]["value_is"] == "count" and warm["unexplained"] == 0
+    assert warm["options"]["value_is"] == "count" and warm["changes"] == []
     run("assign", earlier, moved, "--out", tmp_path / "cards", *told[:-2])

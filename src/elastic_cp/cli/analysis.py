@@ -121,7 +121,13 @@ def track(
         say(str(note.message))
     if as_json:
         return answer_json(rows)
-    forms = {"column": "{}", "weight": "{:,.1f}", "share": "{:.1%}", "similarity": "{:.3f}"}
+    forms = {
+        "column": "{}",
+        "weight": "{:,.1f}",
+        "share": "{:.1%}",
+        "change": "{:+.1%}",
+        "similarity": "{:.3f}",
+    }
     answer_table(
         ["COMPONENT", "RESULT", "UNTIL", *map(str.upper, forms), ""],
         (
@@ -130,7 +136,7 @@ def track(
                 results[number % len(results)],
                 row["until"],
                 *(None if row[name] is None else form.format(row[name]) for name, form in forms.items()),
-                "drifted" * row["drifted"],
+                "drifted" * bool(row["drifted"]),
             ]
             for number, row in enumerate(rows)
         ),

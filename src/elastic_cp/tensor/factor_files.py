@@ -37,8 +37,6 @@ class EarlierRows(msgspec.Struct, frozen=True):
 
     labels: Labels
     rows: np.ndarray
-    first_selves: np.ndarray | None = None
-    """What its components were at first, for the export to compare with."""
     is_sample: bool = False
     """Whether these are a long mode's, which are sent to number the components. No result keeps them."""
 

@@ -6,8 +6,8 @@ import numpy as np
 
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.periods import dates_tell_length
 from elastic_cp.client.results.summary import stand_for_months
+from elastic_cp.tensor.days import calendar
 from elastic_cp.tensor.days.calendar import weekday_bounds
 from elastic_cp.tensor.days.period import period_of
 from elastic_cp.tensor.margins import Margin
@@ -30,3 +30,12 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
         note = "the periods have other shares of the weekdays, which no mode tells apart; compare whole weeks"
         warnings.warn(note, DaysLeftOut, 4)
     return float(np.clip(margin.sums.sum() / result.weights.sum(), least, most))
+
+
+def dates_tell_length(result: ResultFolder) -> bool:
+    """Where no mode of days has the result's dates: whether they are still its period's, and not births."""
+    summary = result.summary
+    if summary.options.get("dated_by") and not summary.dated_by:
+        return True
+    part = summary.made_from(summary.dated_by)[1] if summary.dated_by else None
+    return part in (*calendar.PARTS_OF_A_DAY, "week", "month") or stand_for_months(summary.dates)

@@ -16,6 +16,7 @@ from elastic_cp.client.api.margins import later_reading, margin_of
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.counted_days import counted_weekdays
+from elastic_cp.client.results.filling import Filling
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.lookup import ABSENT, rows_among
@@ -43,6 +44,9 @@ from elastic_cp.tensor.factor_files import require_a_match
 from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 
 EXPECTED, OBSERVED = "expected", "observed"
+MOST_SHRINKAGE = 0.05
+_LEAST_MEAN = 0.1
+"""Of the values' root mean square."""
 
 
 class _Axis(NamedTuple):
@@ -80,6 +84,7 @@ def expected(
     result, names = result if isinstance(result, ResultFolder) else ResultFolder(result), several(by)
     if result.summary.omitted_components:
         raise InputError(f"{result.location} lacks components that strip left out; use the whole result")
+    _refuse_if_shrunk(result)
     names = [result.summary.names.called(name) or name.strip() for name in names]
     axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
     modes, observed = [axis.mode for axis in axes], None
@@ -124,6 +129,24 @@ def expected(
         return pa.concat_tables(tables)
     write_table_file(path, tables, EXPECTED)
     return path
+
+
+def _refuse_if_shrunk(result: ResultFolder) -> None:
+    """By the model's own sum over the observed cells. Values around zero have no sum to hold it against."""
+    summary = result.summary
+    total = summary.nnz if loss_named(summary.loss_name).binary else summary.total
+    if not (summary.options.get("ridge") and total) or summary.only_given:
+        return
+    if total < 0 or total**2 < _LEAST_MEAN**2 * summary.nnz * (summary.squares or 0):
+        return
+    shortest = min(result.exported_modes, key=lambda mode: result.shape[result.mode_index(mode)])
+    filled = np.average(Filling(result).by_component, weights=np.abs(result.weights))
+    found = sum(sums.sum() for _, sums in summed(result, [shortest], {})) * (1 - filled)
+    if found < (1 - MOST_SHRINKAGE) * total:
+        raise InputError(
+            f"{result.location} was fitted with --ridge {summary.options['ridge']}, which has shrunk its "
+            f"sums to {found / total:.0%} of the input's; use a fit with a smaller ridge or none"
+        )
 
 
 def _axes(result: ResultFolder, names: list[str]) -> list[_Axis]:

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections.abc import Collection
 from functools import partial
 from pathlib import Path
 
@@ -47,7 +46,7 @@ async def fetched_sums(
         warm
         and origin
         and len(warm.rows.files) > 1
-        and not kept_sums.has_own_past(summary.dates, origin.dates)
+        and not kept_sums.has_own_past(kept_sums.whole_dates(summary), origin.dates)
     ):
         earlier = packing.unpack(await packed(warm.rows, 1), Sums)
         found[EARLIER] = earlier.lacking(partial(_are_left_out, record.spec.options))
@@ -60,9 +59,7 @@ def _are_left_out(options: InputOptions, mode: str, labels: Labels) -> Array:
     return np.asarray(np.any([np.zeros(len(labels), bool), *found], axis=0))
 
 
-def keep_sums(folder: Path, sums: dict[str, Sums], summary: Summary, omit: Collection[str]) -> None:
-    """`summary` is the exported one, which may lack dates."""
-    for whose, own in sums.items():
-        dated = summary.dates and (whose == OWN or (summary.warm_start and summary.warm_start.dates))
-        if kept := kept_sums.without_modes(own, omit, has_dates=bool(dated)):
-            write_sums(folder, whose, kept)
+def keep_sums(folder: Path, sums: dict[str, Sums], whole: Summary, summary: Summary) -> None:
+    """`summary` is the exported one, which may lack modes and dates."""
+    for whose, own in kept_sums.shared(sums, whole, summary).items():
+        write_sums(folder, whose, own)

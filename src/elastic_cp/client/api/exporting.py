@@ -15,14 +15,13 @@ from elastic_cp.client.api import public, warm_start
 from elastic_cp.client.api.exported_sums import fetched_sums, keep_sums
 from elastic_cp.client.api.label_facts import with_label_facts
 from elastic_cp.client.api.previous import keep_previous, with_earlier_labels
-from elastic_cp.client.results.changes import with_told_changes
-from elastic_cp.client.results.comparison import with_similarities
+from elastic_cp.client.results.counts import with_changes
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import FACTORS, WANTED
 from elastic_cp.client.results.readings import for_sharing, with_reading_compared
+from elastic_cp.client.results.similarity import similarities
 from elastic_cp.client.results.summary import (
     FORMAT,
-    Change,
     DatasetVersion,
     Event,
     Fingerprint,
@@ -65,6 +64,7 @@ async def export_into(
     folder = staging / rendering.RESULT
     summary: Summary | None = None
     by_nodes: list[str] = []
+    needs_long = False
 
     def prepare(folders: list[str]) -> None:
         for name in (FACTORS, *folders):
@@ -75,7 +75,7 @@ async def export_into(
         await asyncio.to_thread(write_part, folder / path, data)
 
     async def describe(exported: Exported) -> None:
-        nonlocal summary
+        nonlocal summary, needs_long
         record = exported.record
         patience = Patience(stall_timeout_s)
         inputs = await patience.during(patience.with_ledger(partial(control.inputs, record)))
@@ -85,8 +85,8 @@ async def export_into(
         summary, judged = await patience.during(with_label_facts(summary, control, record, patience))
         summary = with_reading_compared(summary)
         sums = await patience.during(fetched_sums(control, record, summary, patience))
-        summary = for_sharing(summary, omit) if omit else summary
-        await asyncio.to_thread(keep_sums, folder, sums, summary, omit)
+        whole, summary = summary, for_sharing(summary, omit) if omit else summary
+        await asyncio.to_thread(keep_sums, folder, sums, whole, summary)
         if record.warm_start:
             long, size = summary.modes[summary.slice_mode], summary.shape[summary.slice_mode]
             has_long = warm_start.is_compared_though_long(long, size, summary.public)
@@ -95,8 +95,10 @@ async def export_into(
             rows = {mode: own for mode, own in rows.items() if mode in kept and not own.is_sample}
             summary = with_earlier_labels(summary, rows, judged)
             keep_previous(record, rows, folder)
-            summary.write(folder)
-            summary = await asyncio.to_thread(lambda: with_similarities(ResultFolder(folder)))
+        # It goes on beside the writing of the long mode, unless it needs that.
+        needs_long = any(summary.modes[summary.slice_mode] in own.labels for own in sums.values())
+        needs_long |= bool(summary.made_from(summary.modes[summary.slice_mode])[1])
+        summary = summary if needs_long else await asyncio.to_thread(_compared, summary, folder)
 
     try:
         destination = Destination(write, prepare, for_nodes, omit, progress, describe, by_nodes.append)
@@ -104,9 +106,8 @@ async def export_into(
     except ExportStalled as error:
         raise Stalled(str(error)) from None
     assert summary is not None
-    if summary.changes:
-        summary.write(folder)
-        summary = await asyncio.to_thread(with_told_changes, ResultFolder(folder))
+    if needs_long:
+        summary = await asyncio.to_thread(_compared, summary, folder, reads_long=True)
 
     seconds = {
         "load": sum(record.seconds.get(phase, 0.0) for phase in LOAD_PHASES),
@@ -122,6 +123,16 @@ async def export_into(
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
     (staging / WANTED).write_bytes(msgspec.json.encode(by_nodes))
     msgspec.structs.replace(summary, seconds=seconds).write(folder)
+
+
+def _compared(summary: Summary, folder: Path, *, reads_long: bool = False) -> Summary:
+    """With its similarities and changes. Nodes may have written the long mode elsewhere."""
+    summary.write(folder)
+    result = ResultFolder(folder)
+    long = summary.modes[summary.slice_mode]
+    if long in result.exported_modes and not (reads_long and result.files(long)):
+        result.exported_modes = tuple(mode for mode in result.exported_modes if mode != long)
+    return msgspec.structs.replace(with_changes(result), similarities=similarities(result))
 
 
 def write_part(path: Path, data: memoryview) -> None:
@@ -166,7 +177,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
     first = layout.schema.modes[0]
     files = [source.file for source in inputs.sources] if inputs else []
     history = [saved for saved in history_of(record) if saved.rank == manifest.rank]
-    found, before = record.searches.get(manifest.rank, Found()), spec.earlier.weights if spec.earlier else ()
+    found = record.searches.get(manifest.rank, Found())
     stored = layout.dataset
     reading = (
         precedence.options_of_result(spec.options, stored.options, stored.schema) if stored else spec.options
@@ -252,11 +263,6 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
             for mode, norms in zip(modes, manifest.norms, strict=True)
             if loss_named(spec.settings.loss).nonnegative
         },
-        changes=[
-            Change(number, before[number], after, *found.errors[number : number + 1])
-            for number, after in enumerate(found.counts[: len(before)])
-        ],
-        unexplained=found.counts[-1] if len(found.counts) > len(before) else None,
         unknown_in=layout.schema if spec.options.unknown and not spec.settings.only_given else None,
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )

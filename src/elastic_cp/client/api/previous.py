@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import previous_file
 from elastic_cp.client.results.label_tables import LabelTables
-from elastic_cp.client.results.layout import FIRST
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.protocol.core.records import JobRecord
@@ -42,8 +41,7 @@ def with_earlier_labels(
     for mode in shown.keys() & judged.keys():
         shown[mode] = dict.fromkeys(shown[mode].keys() - judged[mode].difference(own[mode]), 1)
     rare = {mode: _rare(rows[mode], common[mode], shown[mode]) for mode in common.keys() & rows.keys()}
-    doubts = joined(origin.doubts, origin.by_row.doubts)
-    origin = replace(origin, doubts=doubts, rare_labels=label_tables.packed(rare), by_row=None)
+    origin = replace(origin, rare_labels=label_tables.packed(rare), by_row=None)
     return replace(summary, common_labels=label_tables.packed(shown), warm_start=origin)
 
 
@@ -64,8 +62,7 @@ def keep_previous(record: JobRecord, modes: Mapping[str, EarlierRows], folder: P
             found = left_out.among(labels.to_arrow(), listed, but_for_zeros=options.strip_zeros)
             labels, kept = labels.take(np.flatnonzero(~found)), kept[~found]
         rank, label_type = earlier.rows.shape[1], "int64" if labels.text is None else "string"
-        for kind, rows in (("", earlier.rows), (FIRST, earlier.first_selves)):
-            if rows is not None and len(labels):
-                (path := previous_file(folder, mode, kind)).parent.mkdir(exist_ok=True)
-                scales, order = np.ones(rank), tuple(range(rank))
-                write_synced(path, factor_files.render(labels, label_type, rows[kept], scales, order))
+        if len(labels):
+            (path := previous_file(folder, mode)).parent.mkdir(exist_ok=True)
+            scales, order = np.ones(rank), tuple(range(rank))
+            write_synced(path, factor_files.render(labels, label_type, earlier.rows[kept], scales, order))

@@ -12,7 +12,6 @@ from elastic_cp import objects
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results import frames, remote, stripping
-from elastic_cp.client.results.changes import with_told_changes
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld
 from elastic_cp.client.results.layout import REPORT, is_report
@@ -28,14 +27,7 @@ if TYPE_CHECKING:
 
 
 class Result(ResultFolder):
-    """Weights and labelled factors: see `ResultFolder`. Opening one reads only `result.json`.
-
-    An earlier release's warm result has its short factors read too, by which its `changes` are judged.
-    """
-
-    def __init__(self, path: Location) -> None:
-        super().__init__(path)
-        self.summary = with_told_changes(self)
+    """Weights and labelled factors: see `ResultFolder`. Opening one reads only `result.json`."""
 
     def _repr_html_(self) -> str:
         from elastic_cp.client.pages import notebook

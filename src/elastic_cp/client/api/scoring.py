@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Iterator, Sequence
-from datetime import date
 from typing import Any, Unpack
 
 import msgspec
@@ -21,10 +20,10 @@ from elastic_cp.client.results.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import mode_of_days
 from elastic_cp.client.results.observed import weekdays_at
 from elastic_cp.client.results.people import mode_to_assign
+from elastic_cp.client.results.summary import open_parts
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, weekdays_of
 from elastic_cp.tensor.source import InputOptions
 
 
@@ -79,9 +78,9 @@ def score(
             dated = map(result.summary.names.asked_as, {*result.summary.date_sources} - {free})
             options["public"] = [*several(options.get("public") or ()), *dated]
 
-        def fitted_on(open_parts: Array) -> Result:
-            scales = np.divide(open_parts, own, out=np.ones_like(own), where=own > 0)
-            is_seen = (own > 0) | (open_parts == 0)
+        def fitted_on(parts: Array) -> Result:
+            scales = np.divide(parts, own, out=np.ones_like(own), where=own > 0)
+            is_seen = (own > 0) | (parts == 0)
             is_plain = not days or (is_seen & (scales == 1)).all()
             with passing.deleted_if_failed(cluster, on_status) as watch:
                 fitted = fit(
@@ -100,7 +99,7 @@ def score(
 
         period = Options(since=options.get("since"), until=options.get("until"), closed=options.get("closed"))
         said = InputOptions.for_new_job(checked(result.rank, period))
-        fitted = fitted_on(foreseen := _open_parts(result, said, ()))
+        fitted = fitted_on(foreseen := _open_parts(result, open_parts(said, ())))
         # Only the rows tell the ends that were not named, and which closed dates had service after all.
         if ((found := _found_parts(result, fitted)) != foreseen).any():
             if isinstance(data, Iterator):
@@ -126,26 +125,20 @@ def score(
     )
 
 
-def _open_parts(result: Result, said: InputOptions, dates: Sequence[date]) -> Array:
+def _open_parts(result: Result, by_weekday: Sequence[float]) -> Array:
     """By label of the result's days. All 1 unless they fold weeks, and absent cells are zeros."""
     mode = mode_of_days(result)
     is_folded = mode and result.summary.made_from(mode)[1] in ("weekday", "hour-of-week")
     days = weekdays_at(result, mode, result.labels(mode)) if mode and is_folded else None
     if days is None or result.summary.only_given:
         return np.ones(1)
-    first, last = said.since or min(dates, default=None), said.until or max(dates, default=None)
-    if not (said.closed and first and last):
-        return np.ones(len(days))
-    span = np.arange(day_of(first), day_of(last) + 1)
-    closed = np.intersect1d(span, [day_of(each) for each in {*said.closed} - {*dates}]).astype(int)
-    lost, due = (np.bincount(weekdays_of(each), minlength=DAYS_A_WEEK) for each in (closed, span))
-    return np.asarray((1 - lost / due.clip(1))[days])
+    return np.array(by_weekday)[days] if by_weekday else np.ones(len(days))
 
 
 def _found_parts(result: Result, fitted: Result) -> Array:
     """The same for the period of `fitted`, with what the strays of its closed dates add."""
     summary = fitted.summary
-    parts = _open_parts(result, msgspec.convert(summary.options, InputOptions), summary.dates)
+    parts = _open_parts(result, summary.open_parts)
     if (mode := mode_of_days(result)) and parts.min() < 1:
         strays = label_tables.looked_up(result.labels(mode), label_tables.unpacked(summary.strays).get(mode))
         return np.asarray(parts / (1 - strays / label_tables.WHOLE).clip(0.01)).clip(max=1)

@@ -14,7 +14,7 @@ from elastic_cp.client.results.layout import is_report
 from elastic_cp.client.results.lookup import ABSENT
 from elastic_cp.client.results.staging import check_file, write_whole
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
-from elastic_cp.client.results.tracking import Stage, caveats, drifted, followed
+from elastic_cp.client.results.tracking import Stage, caveats, followed
 from elastic_cp.errors import InputError, require_local
 
 DRIFTED = "drifted"
@@ -39,7 +39,7 @@ def track(results: Sequence[ResultFolder | Location], *, out: Sequence[Location]
     stages = followed(side_by_side(opened))
     for note in caveats(stages, [stage.result.location for stage in stages]):
         warnings.warn(note, stacklevel=2)
-    table = pa.concat_tables(_rows(stage, stages[0]) for stage in stages)
+    table = pa.concat_tables(_rows(stage) for stage in stages)
     table = table.take(np.arange(len(table)).reshape(len(stages), -1).T.ravel())
     for path in tables:
         write_table_file(path, [table], DRIFTED)
@@ -50,11 +50,19 @@ def track(results: Sequence[ResultFolder | Location], *, out: Sequence[Location]
     return table
 
 
-def _rows(stage: Stage, first: Stage) -> pa.Table:
+def _rows(stage: Stage) -> pa.Table:
     result, count, lacks = stage.result, len(stage.numbers), stage.numbers == ABSENT
     dates = sorted(result.summary.without_dates_of(hidden_modes(result)).dates)
-    sizes, figures = {"weight": stage.weights, "share": stage.shares}, {"similarity": stage.similarities}
+    sizes = None if isinstance(stage.sizes, str) else stage.sizes
+    compared = sizes.compared if sizes else None
+    figures = {"similarity": stage.similarities}
     figures |= {f"similarity_{mode}": each.round(4) for mode, each in stage.cosines.items()}
+
+    def column(of: object, name: str, kind: pa.DataType) -> pa.Array:
+        if (own := getattr(of, name, None)) is None:
+            return pa.nulls(count, kind)
+        return pa.array(own, kind, mask=~np.isfinite(own))
+
     return pa.table(
         {
             "component": [f"c{number}" for number in range(count)],
@@ -62,8 +70,10 @@ def _rows(stage: Stage, first: Stage) -> pa.Table:
             "since": pa.array([dates[0] if dates else None] * count, pa.date32()),
             "until": pa.array([dates[-1] if dates else None] * count, pa.date32()),
             "column": pa.array([result.components[number] for number in stage.numbers], mask=lacks),
-            **{name: pa.array(each, mask=~stage.has_sizes) for name, each in sizes.items()},
+            **{name: column(sizes, f"{name}s", pa.float64()) for name in ("weight", "share")},
+            **{name: column(compared, name, pa.float64()) for name in ("change", "low", "high")},
+            "listed": column(compared, "listed", pa.bool_()),
             **{name: pa.array(each, mask=lacks) for name, each in figures.items()},
-            DRIFTED: drifted(stage, first),
+            DRIFTED: column(sizes, DRIFTED, pa.bool_()),
         }
     )

@@ -10,7 +10,6 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.client.options import Options, with_list_read
-from elastic_cp.client.results.first_selves import to_hand_on
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
 from elastic_cp.client.results.origin import for_fewer_rows, origin_of
@@ -147,7 +146,7 @@ def _read(earlier: ResultFolder, mode: str, most: int | None = None) -> EarlierR
     if not np.isfinite(matrix).all() or (earlier.nonnegative and matrix.min() < 0):
         raise InputError(f"{earlier.location} is damaged: {mode!r} has rows that its loss does not allow")
     if not most:
-        return EarlierRows(Labels.from_arrow(labels), matrix, to_hand_on(earlier, mode, matrix))
+        return EarlierRows(Labels.from_arrow(labels), matrix)
     # Evenly spaced, since a file puts the rows of one pattern together.
     kept = np.arange(0, len(matrix), -(-len(matrix) // most))
     return EarlierRows(Labels.from_arrow(labels).take(kept), matrix[kept], is_sample=True)

@@ -1,243 +1,206 @@
-"""What changed since the warm start, largest first.
+"""The report's "What changed", largest first.
 
 It gives amounts and not shares: on a holiday a group's share rises although its riders do as they always did.
-Where the periods have other numbers of some weekday, the earlier amounts are first scaled to this one's days.
 """
 
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+import re
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+from datetime import date, timedelta
 
 import numpy as np
 
+from elastic_cp.client.changes.comparison import Change, Comparison
+from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.pages.coverage import period
-from elastic_cp.client.results.changes import matters
-from elastic_cp.client.results.comparison import Comparison
+from elastic_cp.client.results.counts import HOUR_OF_DAY, WEEKDAY, Counted, counted
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import mode_of_days, named, plural
-from elastic_cp.client.results.overlap import Overlap, overlap
-from elastic_cp.client.results.periods import Periods, extremes, periods
-from elastic_cp.client.results.summary import Origin, Summary
-from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY
+from elastic_cp.client.results.hidden import were_shown
+from elastic_cp.client.results.modes import has_the_dates, label_text, named, numbering_of, plural, time_of
+from elastic_cp.client.results.summary import Summary
+from elastic_cp.tensor.arrays import text_array
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK
+from elastic_cp.tensor.days.period import LEAST_HOURS_CUT
+from elastic_cp.tensor.sums.tables import HOUR
 
+_WITHOUT_DATES = re.compile(r"\d{4}-\d\d-\d\d")
 MOST_OF_A_KIND = 4
 MOST_NAMES = 20
 
-
-@dataclass(frozen=True)
-class Change:
-    name: str
-    now: float
-    before: float
-    standard_error: float = 0.0
-    scale: float = 1.0
-    """What the earlier count was multiplied by, and its noise with it."""
-    filled: float = 0.0
-    """How much of the two counts may be the models' filling."""
-
-    def matters(self, worth: float) -> bool:
-        return bool(matters(self.now, self.before, self.scale, self.standard_error, self.filled, worth=worth))
-
-    @property
-    def by(self) -> float:
-        """Of the two as a page prints them."""
-        return round(self.now) - round(self.before)
+Named = tuple[str, Change]
 
 
 @dataclass(frozen=True)
 class Group:
     heading: str
-    changes: list[Change]
+    changes: list[Named]
     of_components: bool = False
-    is_scaled: bool = False
-    """`before` is what the earlier period would have had on this one's days."""
 
     @property
-    def listed(self) -> list[Change]:
+    def listed(self) -> list[Named]:
         return self.changes[:MOST_OF_A_KIND]
 
     @property
-    def named(self) -> list[Change]:
+    def named(self) -> list[Named]:
         """The next, which get a name and a percentage."""
         return self.changes[MOST_OF_A_KIND:][:MOST_NAMES]
 
 
 @dataclass(frozen=True)
-class Turnover:
-    """Labels that have come or gone, busiest first."""
-
+class Names:
     heading: str
     names: list[str]
-    more: int
+    """Busiest first."""
+
+    @property
+    def more(self) -> int:
+        return max(0, len(self.names) - MOST_NAMES)
 
 
-@dataclass(frozen=True)
+@dataclass
 class Changes:
-    total: Change | None
-    """None unless the weights are counts."""
-    total_is_exact: bool
-    """It is the inputs' own, and no sum of weights."""
-    periods: Periods
-    by_component: dict[str, float]
-    doubtful: list[str]
-    """The components whose change may come of the calendar. They have no figure."""
-    groups: list[Group]
-    """The one with the largest change first."""
-    turnover: list[Turnover]
-    compared: list[str]
-    uncompared: list[str]
-    """In the plural."""
-    earlier_period: str | None
-    overlap: Overlap
+    """All but `why_not` is empty if nothing can be told."""
+
+    why_not: str | None = None
+    after: str | None = None
+    before: str | None = None
+    """The dates of each side, unless they are private or unknown."""
+    days: tuple[int, int] = (0, 0)
+    """How many each side has."""
+    total: Change | None = None
+    moved_with_it: list[str] = field(default_factory=list)
+    """The kinds of labels that share the total's change."""
+    groups: list[Group] = field(default_factory=list)
+    turnover: list[Names] = field(default_factory=list)
+    compared: list[str] = field(default_factory=list)
+    uncompared: list[str] = field(default_factory=list)
+    """Kinds of labels, in the plural."""
+    unobserved: list[str] = field(default_factory=list)
+    """The labels and days that only one side observed."""
+    has_outages: bool = False
+    may_be_cut: bool = False
+    erased: float = 0.0
+    has_incomplete_rows: bool = False
+    is_from_warm_start: bool = False
 
 
-def changes(result: ResultFolder, shown: Summary, compared: Sequence[Comparison]) -> Changes | None:
-    if (origin := shown.warm_start) is None:
-        return None
-    found = _changes(result, origin, compared, periods(result, shown))
-    if found.periods.are_countable:
-        return found
-    least, most = (
-        _changes(result, origin, compared, own) if own else None for own in extremes(result, shown)
-    )
-    return _borne_out(found, least, most)
-
-
-def _borne_out(plain: Changes, least: Changes | None, most: Changes | None) -> Changes:
-    """The falls below the least that the calendar can give, and the rises above the most.
-
-    The other changes get no all-clear. Those of components have been judged so already.
-    """
-    real = {
-        (group.heading, each.name, is_a_rise)
-        for bound, is_a_rise in ((least, False), (most, True))
-        for group in (bound.groups if bound else [])
-        for each in group.changes
-        if (each.by > 0) == is_a_rise
-    }
-    groups = [
-        replace(g, changes=[c for c in g.changes if g.of_components or (g.heading, c.name, c.by > 0) in real])
-        for g in plain.groups
-    ]
-    return replace(
-        plain,
-        groups=[each for each in groups if each.changes],
-        compared=plain.compared if groups == plain.groups and not plain.doubtful else [],
-    )
-
-
-def _changes(result: ResultFolder, origin: Origin, compared: Sequence[Comparison], days: Periods) -> Changes:
-    summary, of_days = result.summary, mode_of_days(result)
-    nouns = {mode: plural(result, mode) for mode in result.modes}
-    now, before = result.weights, np.array(origin.weights)
-    growth, worth = days.scales(result.rank), summary.event_worth
-    turnover = [
-        each for mode in compared for each in _turnover(mode, nouns[mode.mode], np.abs(now), np.abs(before))
-    ]
-    total, groups, uncompared = None, [], dict(nouns)
-    both, wholes = overlap(result), (now.sum(), before.sum())
-    now, before = both.kept() * [now, before]
-    totals = [
-        (own or whole) * (part.sum() / (whole or 1))
-        for own, whole, part in zip((summary.full_total, origin.total), wholes, (now, before), strict=True)
-    ]
-    counted = [
-        Change(
-            result.components[c.component],
-            c.after,
-            c.expected,
-            c.standard_error,
-            c.expected / (c.before or 1),
+def changes(result: ResultFolder, shown: Summary, hidden: Collection[str]) -> Changes | None:
+    """`shown` lacks the dates that are kept back. None after a cold start that has no past of its own."""
+    try:
+        found = counted(result)
+        whole = found.compared(None)
+    except CannotTell as why:
+        return (
+            Changes(str(why) if shown.dates else _WITHOUT_DATES.sub("that date", str(why)))
+            if shown.warm_start
+            else None
         )
-        for c in summary.changes
-        if c.after is not None and c.expected is not None
-    ]
-    doubtful = [result.components[c.component] for c in summary.changes if c.after is None]
-    if counted:
-        heading = "Other components" if doubtful else "Components"
-        groups.append(Group(heading, _largest(counted, worth), True, days.is_scaled))
-    if summary.has_counts and origin.has_counts and both.is_known and both.is_read_alike:
-        total = Change("", totals[0], totals[1], filled=both.doubts() @ now)
-        for mode in compared:
-            if mode.mode == of_days and (hours := mode.hours()) is not None:
-                filled = both.filled(mode, now, np.outer(days.scales_at(hours), before))
-                groups += _by_time(mode, hours, mode.now @ now, mode.before @ before, filled, days, worth)
-            elif mode.are_all_new:
-                continue
-            else:
-                filled = both.filled(mode, now, before * growth)
-                found = _by_label(
-                    mode, mode.now @ now, mode.before @ (before * growth), mode.before @ before, filled, worth
-                )
-                groups.append(Group(_capital(nouns[mode.mode]), found, is_scaled=days.is_scaled))
-            del uncompared[mode.mode]
-    return Changes(
-        total,
-        None not in (summary.total, origin.total) and summary.unknown_in is None and not both.modes,
-        days,
-        {each.name: each.by for each in counted},
-        doubtful,
-        sorted((each for each in groups if each.changes), key=lambda each: -abs(each.changes[0].by)),
-        turnover,
-        [each.heading[0].lower() + each.heading[1:] for each in groups],
-        [*["components"] * (not summary.changes), *uncompared.values()],
-        period(origin.dates),
-        both,
+    if not shown.warm_start and len(whole.before_dates) < len(whole.after_dates):
+        return None
+    page = Changes(total=whole.total, days=(len(whole.after_dates), len(whole.before_dates)))
+    if shown.dates and (len(found.sides.periods) == 1 or (shown.warm_start and shown.warm_start.dates)):
+        page.after, page.before = period(list(whole.after_dates)), period(list(whole.before_dates))
+    page.unobserved = _lacking_days(found, whole, are_shown=bool(page.after))
+    page.has_outages = any(own.unknown is not None and own.unknown.any() for own in found.sides.sums.tables)
+    page.is_from_warm_start = len(found.sides.periods) > 1
+    origin = shown.warm_start if page.is_from_warm_start else None
+    page.may_be_cut = shown.has_partial_days or bool(origin and origin.may_be_cut)
+    page.may_be_cut |= any(lacking.bit_count() >= LEAST_HOURS_CUT for _, lacking in shown.weekday_hours)
+    page.erased = found.sides.periods[-1].erased
+    page.has_incomplete_rows = any(own.incomplete or own.undated for own in found.sides.periods)
+    _add_components(page, shown)
+    for mode in (mode for mode in result.modes if mode in found.modes and mode not in hidden):
+        _add_labels(page, found, result, mode)
+    timed = [mode for mode in result.modes if mode not in found.modes and time_of(result, mode)]
+    timed = [mode for mode in timed if found.sides.since and has_the_dates(result, mode)]
+    if timed and (page.after or set(timed).isdisjoint(hidden)):
+        _add(page, "days", found.compared(WEEKDAY), DAY_NAMES)
+        if HOUR in found.sides.sums.labels:
+            by_hour = found.compared(HOUR_OF_DAY)
+            _add(
+                page, "hours of the day", by_hour, [f"The hour from {hour:02d}:00" for hour in by_hour.labels]
+            )
+    told = {*(mode for mode in found.modes if mode not in hidden), *timed * ("days" in page.compared)}
+    page.uncompared += [plural(result, mode) for mode in result.modes if mode not in told]
+    page.groups.sort(key=lambda group: -_size(group.changes[0]))
+    return page
+
+
+def _lacking_days(found: Counted, whole: Comparison, *, are_shown: bool) -> list[str]:
+    """Of the later side."""
+    since, until = found.sides.since, found.sides.until
+    span: list[date] = (
+        [since + timedelta(n) for n in range((until - since).days + 1)] if since and until else []
     )
+    is_observed = found.sides.summed(None)[1][0]
+    dates = [day for own in found.sides.periods for day in own.dates]
+    seen = [
+        (day, week > 0) for day, week, own in zip(dates, found.sides.weeks, is_observed, strict=False) if own
+    ]
+    after, before = (
+        {day for day, is_past in seen if not is_past},
+        {day.weekday() for day, is_past in seen if is_past},
+    )
+    lacking = [day for day in span if (day.weekday() in before) != (day in after)]
+    if are_shown and len(span) > DAYS_A_WEEK:
+        return [str(period([day])) for day in lacking]
+    return [DAY_NAMES[day] for day in sorted({day.weekday() for day in lacking})]
 
 
-def _capital(noun: str) -> str:
-    """`str.capitalize` would change a mode's name within it."""
-    return noun[0].upper() + noun[1:]
-
-
-def _by_label(
-    mode: Comparison, now: Array, before: Array, unscaled: Array, filled: Array, worth: float
-) -> list[Change]:
-    rows = np.flatnonzero(matters(now, before, _ratios(before, unscaled), filled=filled, worth=worth))
-    rows = rows[np.argsort(-np.abs(now - before)[rows])]
-    return [Change(named(mode.name(row), mode.mode), now[row], before[row]) for row in rows.tolist()]
-
-
-def _by_time(
-    mode: Comparison, hours: Array, now: Array, before: Array, filled: Array, days: Periods, worth: float
-) -> Iterator[Group]:
-    weekdays = hours // HOURS_A_DAY % DAYS_A_WEEK
-    amounts = now, before * days.scales_at(hours), before, filled
-
-    def largest(names: Sequence[str], places: Array) -> list[Change]:
-        now, before, unscaled, filled = (np.bincount(places, each, len(names)) for each in amounts)
-        figures = zip(names, now, before, _ratios(before, unscaled), filled, strict=True)
-        return _largest([Change(name, own, old, 0.0, *rest) for name, own, old, *rest in figures], worth)
-
-    def for_one_date(change: Change) -> Change:
-        """A weekday that one period lacks keeps its sum."""
-        count = days.now[DAY_NAMES.index(change.name)]
-        is_in_both = days.is_scaled and min(change.now, change.before) >= 0.5
-        return Change(f"A {change.name}", change.now / count, change.before / count) if is_in_both else change
-
-    if days.are_countable:
-        yield Group("Days", list(map(for_one_date, largest(DAY_NAMES, weekdays))))
-    if mode.time == "hour-of-week":
-        names = [f"The hour from {hour:02d}:00" for hour in range(HOURS_A_DAY)]
-        yield Group("Hours of the day", largest(names, hours % HOURS_A_DAY), is_scaled=days.is_scaled)
-
-
-def _ratios(scaled: Array, unscaled: Array) -> Array:
-    return np.asarray(np.divide(scaled, unscaled, out=np.ones(len(scaled)), where=unscaled > 0))
-
-
-def _largest(found: list[Change], worth: float) -> list[Change]:
-    return sorted((each for each in found if each.matters(worth)), key=lambda each: -abs(each.by))
-
-
-def _turnover(mode: Comparison, noun: str, weights: Array, old_weights: Array) -> Iterator[Turnover]:
-    if mode.time or mode.are_all_new:
+def _add_components(page: Changes, shown: Summary) -> None:
+    """As `result.json` has them, since a copy's coarser sums might divide otherwise."""
+    if not shown.changes:
+        page.uncompared.append("components")
         return
-    now, before = np.abs(mode.now) @ weights, np.abs(mode.before) @ old_weights
-    for word, there, absent in (("New", now, before), ("Vanished", before, now)):
-        rows = np.flatnonzero((there > 0) & (absent == 0))
-        busiest = rows[np.argsort(-there[rows])][:MOST_NAMES]
-        names = [named(mode.name(row), mode.mode) for row in busiest.tolist()]
-        if names:
-            yield Turnover(f"{word} {noun}", names, len(rows) - len(names))
+    listed = []
+    for own in (own for own in shown.changes if own.listed):
+        figures = (np.inf if each is None else each for each in (own.after, own.change, own.low, own.high))
+        listed.append((f"c{own.component}", Change._make([own.before, *figures, True])))
+    page.compared.append("components")
+    if listed:
+        page.groups.append(Group("Components", sorted(listed, key=_size, reverse=True), of_components=True))
+
+
+def _add_labels(page: Changes, found: Counted, result: ResultFolder, mode: str) -> None:
+    noun, time, numbering = plural(result, mode), time_of(result, mode), numbering_of(result, mode)
+    try:
+        compared = found.compared(mode)
+    except CannotTell:
+        page.uncompared.append(noun)
+        return
+    is_shown = were_shown(result, mode, text_array(compared.labels))
+    names = [
+        named(label_text(int(label) if time and label.isdecimal() else label, time, numbering), mode)
+        if shows
+        else None
+        for label, shows in zip(compared.labels, is_shown, strict=True)
+    ]
+    listed = _add(page, noun, compared, names)
+    page.unobserved += [
+        name
+        for name, is_compared in zip(names, compared.is_compared, strict=True)
+        if name and not is_compared
+    ]
+    for word, side in () if time else (("New", "before"), ("Vanished", "after")):
+        if own := [name for name, change in listed if not getattr(change, side)]:
+            page.turnover.append(Names(f"{word} {noun}", own))
+
+
+def _add(page: Changes, noun: str, compared: Comparison, names: Sequence[str | None]) -> list[Named]:
+    """A label that may not be shown has no name, and its counts are not given."""
+    figures = compared.before, compared.after, compared.change, compared.low, compared.high
+    listed = [
+        (name, Change._make([*(float(each[row]) for each in figures), True]))
+        for row in np.flatnonzero(compared.listed).tolist()
+        if (name := names[row])
+    ]
+    listed.sort(key=_size, reverse=True)
+    page.compared.append(noun)
+    page.moved_with_it += [noun] * bool(compared.shared)
+    if listed:  # `str.capitalize` would change a mode's name within the noun.
+        page.groups.append(Group(noun[0].upper() + noun[1:], listed))
+    return listed
+
+
+def _size(own: Named) -> float:
+    return abs(own[1].after - own[1].before)

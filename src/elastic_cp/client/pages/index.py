@@ -1,4 +1,4 @@
-"""Every label of a mode with its components, so that a reader can look up one station."""
+"""Every label of a mode with its count, busiest hours and components, for looking one up."""
 
 from dataclasses import dataclass
 
@@ -6,19 +6,32 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from elastic_cp.client.results import label_tables
+from elastic_cp.client.results.filling import LEAST_FILLED, Filling
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import WITHHELD, shown_as
-from elastic_cp.client.results.modes import named, plural
+from elastic_cp.client.results.modes import hours_at, named, plural, time_of
+from elastic_cp.client.results.similarity import places_among
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.sums.tables import DAY, HOUR, Sums
 
 MOST_LABELS = 20_000
 """About 3 MB of page, which can still be mailed."""
 LEAST_SHARE = 0.02
+MOST_PEAKS, LEAST_PEAK_COUNT = 2, 10
+"""An hour with fewer counts is no peak, and may show one rider's trips."""
 
 
 @dataclass(frozen=True)
 class Entry:
     label: str
     amount: float
+    is_filled: bool
+    """Some of its cells were not observed. An exact amount lacks them, and the model's has them."""
+    hours: list[int]
+    """Its busiest of the day, largest first."""
     shares: list[tuple[str, float]]
     """Of the label's own amount, by component, largest first."""
 
@@ -29,9 +42,35 @@ class Index:
     entries: list[Entry]
     """In the order of the labels."""
     left_out: int
+    is_exact: bool
+    """Whether the amounts are sums of the observed rows, and not the model's."""
 
 
-def index(result: ResultFolder, mode: str) -> Index:
+def index(result: ResultFolder, mode: str, sums: Sums | None, filling: Filling) -> Index:
+    labels, amounts = _busiest(result, mode)
+    totals, by_hour = amounts.sum(axis=1), np.zeros((len(labels), HOURS_A_DAY))
+    is_filled = (filling.at(mode, labels) * amounts).sum(axis=1) > LEAST_FILLED * totals
+    if is_exact := bool(sums and mode in sums.labels):
+        assert sums
+        rows = Labels.from_strings(label_tables.texts_of(labels)).positions_in(sums.labels[mode])
+        totals = np.append(np.asarray(sums.over(mode)), 0)[rows]
+        by_hour = np.vstack([_by_hour(result, sums, mode), np.zeros(HOURS_A_DAY)])[rows]
+    else:
+        is_filled |= amounts @ filling.by_component > LEAST_FILLED * totals
+    entries, shown = [], shown_as(result, mode, labels)
+    # Its place among the others would tell how a hidden label begins.
+    for row in sorted(pc.sort_indices(labels).to_pylist(), key=lambda row: shown[row] is WITHHELD):
+        shares = amounts[row] / (amounts[row].sum() or 1)
+        order = [c for c in np.argsort(-shares).tolist() if shares[c] >= min(LEAST_SHARE, shares.max() or 1)]
+        hours = [] if shown[row] is WITHHELD else peaks(by_hour[row])
+        components = [(result.components[c], shares[c]) for c in order]
+        entries.append(Entry(named(str(shown[row]), mode), totals[row], is_filled[row], hours, components))
+    return Index(
+        plural(result, mode), entries, result.shape[result.mode_index(mode)] - len(entries), is_exact
+    )
+
+
+def _busiest(result: ResultFolder, mode: str) -> tuple[pa.Array, Array]:
     labels, amounts = pa.array([], result.stored(mode).labels().type), np.empty((0, result.rank))
     least = -1.0
     for more_labels, rows in result.parts(mode):
@@ -42,12 +81,36 @@ def index(result: ResultFolder, mode: str) -> Index:
             busiest = np.argsort(-amounts.sum(axis=1))[:MOST_LABELS]
             labels, amounts = labels.take(busiest), amounts[busiest]
             least = amounts[-1].sum()
-    entries, shown = [], shown_as(result, mode, labels)
-    # Its place among the others would tell how a hidden label begins.
-    for row in sorted(pc.sort_indices(labels).to_pylist(), key=lambda row: shown[row] is WITHHELD):
-        total = amounts[row].sum()
-        shares = amounts[row] / (total or 1)
-        order = [c for c in np.argsort(-shares).tolist() if shares[c] >= min(LEAST_SHARE, shares.max() or 1)]
-        label = named(str(shown[row]), mode)
-        entries.append(Entry(label, total, [(result.components[c], shares[c]) for c in order]))
-    return Index(plural(result, mode), entries, result.shape[result.mode_index(mode)] - len(entries))
+    return labels, amounts
+
+
+def _by_hour(result: ResultFolder, sums: Sums, mode: str) -> Array:
+    """(labels, hours of the day). Where the tables allow, an hour is not made quiet by its outages."""
+    clocks = {HOUR: sums.labels[HOUR].values} if HOUR in sums.labels else {}
+    for own in (own for own in result.exported_modes if own in sums.labels and own != mode):
+        if time_of(result, own) in ("hour", "hour-of-week") and (hours := hours_at(result, own)) is not None:
+            clocks[own] = hours[places_among(sums.labels[own].to_arrow(), result.labels(own))] % HOURS_A_DAY
+    by_hour = np.zeros((HOURS_A_DAY, len(sums.labels[mode])))
+    for axis, hours in list(clocks.items())[:1]:
+        if (table := sums.table(DAY, axis, mode)) and table.unknown is not None:
+            is_known = ~table.unknown
+            np.add.at(
+                by_hour, hours, (table.values * is_known).sum(axis=0) / is_known.mean(axis=0).clip(1e-9)
+            )
+        elif (own_sums := sums.over(axis, mode)) is not None:
+            np.add.at(by_hour, hours, own_sums)
+    return by_hour.T
+
+
+def peaks(by_hour: Array) -> list[int]:
+    """The busiest hour, and another that has half as much and lies beyond a dip."""
+    is_peak = by_hour >= np.max([np.roll(by_hour, by) for by in (-2, -1, 1, 2)], axis=0)
+    found: list[int] = []
+    for hour in np.argsort(-by_hour, kind="stable").tolist():
+        if by_hour[hour] < max(LEAST_PEAK_COUNT, by_hour.max() / 2) or len(found) == MOST_PEAKS:
+            break
+        if is_peak[hour] and all(
+            min((hour - own) % HOURS_A_DAY, (own - hour) % HOURS_A_DAY) > 2 for own in found
+        ):
+            found.append(hour)
+    return found

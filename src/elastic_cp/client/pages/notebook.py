@@ -57,7 +57,7 @@ def figure(result: ResultFolder, modes: Sequence[str], numbers: Sequence[int]) -
 
 def _profiles(result: ResultFolder, modes: Sequence[str]) -> list[list[Profile]]:
     """With the signs that the factors have."""
-    return profiles_by_component(result, dict.fromkeys(modes, np.ones(result.rank)), {})
+    return profiles_by_component(result, dict.fromkeys(modes, np.ones(result.rank)))
 
 
 def _draw(profile: Profile, axes: "Axes") -> None:

@@ -4,9 +4,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.client.results.comparison import Comparison
+from elastic_cp.client.results.filling import Filling
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import shown_as
 from elastic_cp.client.results.modes import Kind, hours_at, kind_of, label_text, numbering_of, time_of
@@ -14,7 +15,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
 
 TOP_LABELS = 6
-MOVERS = 3
+_Column = tuple[list[str], list[float], list[float]]
 _PANEL_ORDER = ("top", "week", "series", "mix")
 
 
@@ -26,10 +27,14 @@ class Profile:
     kind: Kind
     labels: list[str]
     values: list[float]
-    similarity: float | None = None
-    """The cosine with the same component of the warm start."""
-    movers: tuple[tuple[str, float], ...] = ()
-    """The labels whose values changed most since the warm start, and by how much."""
+    filled: list[float]
+    """The part of each value that was not observed."""
+
+    @property
+    def hatched(self) -> list[bool]:
+        """A station that is dark throughout takes a like part of all hours, which marks none of them."""
+        filled = np.array(self.filled)
+        return list(((filled >= 0.5) | (filled >= np.quantile(filled, 0.1) + 0.05)).tolist())
 
 
 def signs_of(result: ResultFolder, mode: str) -> Array:
@@ -41,56 +46,60 @@ def signs_of(result: ResultFolder, mode: str) -> Array:
 
 
 def profiles_by_component(
-    result: ResultFolder, signs: Mapping[str, Array], compared: Mapping[str, Comparison]
+    result: ResultFolder, signs: Mapping[str, Array], filling: Filling | None = None
 ) -> list[list[Profile]]:
     """Each one's profiles in the modes that `signs` has, in the order of a page's panels."""
-    by_mode = [profiles(result, mode, own, compared.get(mode)) for mode, own in signs.items()]
+    filling = filling or Filling(result)
+    by_mode = [profiles(result, mode, own, filling) for mode, own in signs.items()]
     by_mode.sort(key=lambda columns: _PANEL_ORDER.index(columns[0].kind))
     return [[columns[number] for columns in by_mode] for number in range(result.rank)]
 
 
-def profiles(result: ResultFolder, mode: str, signs: Array, compared: Comparison | None) -> list[Profile]:
+def profiles(result: ResultFolder, mode: str, signs: Array, filling: Filling) -> list[Profile]:
     """One for each component, times its sign."""
     kind = kind_of(result, mode)
-    columns = _largest(result, mode) if kind == "top" else _in_order(result, mode, kind)
-    compared = None if compared and compared.are_all_new else compared
-    cosines = compared.cosines() if compared else np.empty(0)
+    columns = _largest(result, mode, filling) if kind == "top" else _in_order(result, mode, kind, filling)
     return [
-        Profile(
-            mode, kind, labels, [sign * value for value in values], *_change(compared, cosines, number, sign)
-        )
-        for number, (sign, (labels, values)) in enumerate(zip(signs.tolist(), columns, strict=True))
+        Profile(mode, kind, labels, [sign * value for value in values], filled)
+        for sign, (labels, values, filled) in zip(signs.tolist(), columns, strict=True)
     ]
 
 
-def _in_order(result: ResultFolder, mode: str, kind: Kind) -> list[tuple[list[str], list[float]]]:
+def _in_order(result: ResultFolder, mode: str, kind: Kind, filling: Filling) -> list[_Column]:
     labels, matrix, time = result.labels(mode), result.matrix(mode), time_of(result, mode)
+    numbering = numbering_of(result, mode)
     if kind == "week":
         week = np.zeros((HOURS_A_WEEK, result.rank))
         week[hours_at(result, mode)] = matrix
+        labels = pa.array([numbering.label(hour, time) for hour in range(HOURS_A_WEEK)]).cast(labels.type)
         texts, matrix = [label_text(hour, time) for hour in range(HOURS_A_WEEK)], week
     else:
         weekdays = hours_at(result, mode) if time == "weekday" else None
         order = pc.sort_indices(labels).to_numpy() if weekdays is None else np.argsort(weekdays)
-        numbering, matrix = numbering_of(result, mode), matrix[order]
-        texts = [label_text(label, time, numbering) for label in shown_as(result, mode, labels.take(order))]
-    return [(texts, column.tolist()) for column in matrix.T]
+        labels, matrix = labels.take(order), matrix[order]
+        texts = [label_text(label, time, numbering) for label in shown_as(result, mode, labels)]
+    pairs = zip(matrix.T, filling.at(mode, labels).T, strict=True)
+    return [(texts, values.tolist(), filled.tolist()) for values, filled in pairs]
 
 
-def _largest(result: ResultFolder, mode: str) -> list[tuple[list[str], list[float]]]:
+def _largest(result: ResultFolder, mode: str, filling: Filling) -> list[_Column]:
     """Reads the factor a part at a time, since a mode may have more rows than fit in memory."""
-    best: list[list[tuple[str, float]]] = [[] for _ in range(result.rank)]
+    best: list[list[tuple[pa.Array, float]]] = [[] for _ in range(result.rank)]
     for labels, matrix in result.parts(mode):
         for leaders, column in zip(best, matrix.T, strict=True):
             to_beat = abs(leaders[-1][1]) if len(leaders) == TOP_LABELS else -1.0
             contenders = np.flatnonzero(np.abs(column) > to_beat)
             rows = contenders[_peaks(column[contenders], TOP_LABELS)]
-            leaders += zip(
-                map(str, shown_as(result, mode, labels.take(rows))), column[rows].tolist(), strict=True
-            )
+            leaders += ((labels.take([row]), float(column[row])) for row in rows)
             leaders.sort(key=lambda leader: -abs(leader[1]))
             del leaders[TOP_LABELS:]
-    return [([label for label, _ in leaders], [value for _, value in leaders]) for leaders in best]
+    labels = pa.concat_arrays([label for leaders in best for label, _ in leaders])
+    texts = np.reshape(np.array(list(map(str, shown_as(result, mode, labels))), object), (result.rank, -1))
+    filled = filling.at(mode, labels).reshape(*texts.shape, -1)
+    return [
+        (texts[number].tolist(), [value for _, value in leaders], filled[number, :, number].tolist())
+        for number, leaders in enumerate(best)
+    ]
 
 
 def _peaks(column: Array, count: int) -> list[int]:
@@ -98,16 +107,3 @@ def _peaks(column: Array, count: int) -> list[int]:
     negated = -np.abs(column)
     rows = np.argpartition(negated, count)[:count] if len(column) > count else np.arange(len(column))
     return [int(row) for row in rows[np.argsort(negated[rows], kind="stable")]]
-
-
-def _change(
-    compared: Comparison | None, cosines: Array, component: int, sign: float
-) -> tuple[float | None, tuple[tuple[str, float], ...]]:
-    if compared is None:
-        return None, ()
-    now, before = sign * compared.now[:, component], sign * compared.before[:, component]
-    movers = tuple(
-        (compared.name(row) + (" (gone)" if row >= len(compared.labels) else ""), now[row] - before[row])
-        for row in _peaks(now - before, MOVERS)
-    )
-    return float(cosines[component]), movers

@@ -57,9 +57,7 @@ _environment.filters.update(
     moment=moment,
     commas="{:,}".format,
     whole="{:,.0f}".format,
-    signed=lambda amount: f"{round(amount):+,}",
     relative=lambda share: f"{share:+.1%}" if abs(share) < 0.1 else f"{share:+,.0%}",
     basename=os.path.basename,
     percent="{:.1%}".format,
-    points=lambda share: f"{100 * share:+.1f} pt",
 )

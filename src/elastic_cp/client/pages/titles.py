@@ -6,7 +6,14 @@ import numpy as np
 
 from elastic_cp.client.pages.profiles import Profile
 from elastic_cp.client.results.modes import DAYS, named
-from elastic_cp.tensor.days.calendar import HOURS_A_DAY
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY, WORKDAYS
+
+_SPANS = {
+    "mornings": range(5, 10),
+    "middays": range(10, 16),
+    "evenings": range(16, 20),
+    "nights": (*range(20, 24), *range(5)),
+}
 
 
 def names_of(components: Sequence[Sequence[Profile]], *, are_shares: bool) -> list[tuple[str, str]]:
@@ -20,7 +27,7 @@ def names_of(components: Sequence[Sequence[Profile]], *, are_shares: bool) -> li
 
 
 def _title_of(own: Sequence[Profile]) -> str:
-    return next((_describe_week(each.values) for each in own if each.kind == "week"), "")
+    return next((_describe_week(each) for each in own if each.kind == "week"), "")
 
 
 def _marks_of(namesakes: Sequence[Sequence[Profile]]) -> list[str]:
@@ -40,9 +47,10 @@ def _sizes(profile: Profile, labels: Sequence[str]) -> list[float]:
     return [abs(known.get(label, 0.0)) for label in labels]
 
 
-def leaders_of(own: Sequence[Profile]) -> list[tuple[str, float]]:
+def leaders_of(own: Sequence[Profile]) -> list[tuple[str, float, float]]:
+    """The largest label of each mode, with its value and the part of that which is filled in."""
     rows = [(each, int(np.abs(each.values).argmax())) for each in own]
-    return [(_spoken(each.labels[row], each, own), each.values[row]) for each, row in rows]
+    return [(_spoken(each.labels[row], each, own), each.values[row], each.filled[row]) for each, row in rows]
 
 
 def _spoken(label: str, profile: Profile, own: Sequence[Profile]) -> str:
@@ -51,26 +59,30 @@ def _spoken(label: str, profile: Profile, own: Sequence[Profile]) -> str:
     return f"{profile.mode} {label}" if has_a_twin else named(label, profile.mode)
 
 
-def _describe_week(values: list[float]) -> str:
-    """A few words for a non-negative profile over the hours of the week, such as "Weekday mornings"."""
-    week = np.reshape(values, (len(DAYS), HOURS_A_DAY))
+def _describe_week(profile: Profile) -> str:
+    """A few words for a non-negative profile, such as "Weekday mornings". They always take in its peak.
+
+    Each hour weighs by its square, or many quiet hours would outweigh the few that stand out.
+    """
+    week, filled = (
+        np.reshape(own, (len(DAYS), HOURS_A_DAY)) for own in (np.square(profile.values), profile.filled)
+    )
     if week.sum() <= 0:
         return "Empty"
-    week = week / week.sum()
-    weekday, weekend_day = week[:5].sum() / 5, week[5:].sum() / 2
-    days = "All-week"
-    if max(weekday, weekend_day) > 1.5 * min(weekday, weekend_day):
-        days = "Weekday" if weekday > weekend_day else "Weekend"
-    by_hour = week.sum(axis=0)
-    spans = {
-        "mornings": by_hour[5:10].sum(),
-        "middays": by_hour[10:16].sum(),
-        "evenings": by_hour[16:20].sum(),
-        "nights": by_hour[20:].sum() + by_hour[:5].sum(),
-    }
-    first, second, *_ = sorted(spans, key=lambda span: -spans[span])
-    if spans[first] >= 0.6:
-        return f"{days} {first}"
-    if spans[first] + spans[second] >= 0.7:
-        return f"{days} " + " and ".join(span for span in spans if span in (first, second))
-    return f"{days}, all hours"
+    peak_day, peak_hour = divmod(int(week.argmax()), HOURS_A_DAY)
+    shares = {name: week[:, list(hours)].sum() / week.sum() for name, hours in _SPANS.items()}
+    first = next(name for name, hours in _SPANS.items() if peak_hour in hours)
+    second = max((name for name in shares if name != first), key=shares.__getitem__)
+    spans = (
+        [first] if shares[first] >= 0.6 else [first, second] if shares[first] + shares[second] >= 0.7 else []
+    )
+    hours = " and ".join(name for name in _SPANS if name in spans)
+    is_seen, is_like_peak = (
+        filled.mean(axis=1) < 0.5,
+        (np.arange(len(DAYS)) < WORKDAYS) == (peak_day < WORKDAYS),
+    )
+    own, others = (week[is_seen & days].sum(axis=1) for days in (is_like_peak, ~is_like_peak))
+    if not (len(own) and len(others)):
+        return (hours or "all hours").capitalize()
+    days = "All-week" if own.mean() <= 2 * others.mean() else "Weekday" if peak_day < WORKDAYS else "Weekend"
+    return f"{days} {hours}" if hours else f"{days}, all hours"

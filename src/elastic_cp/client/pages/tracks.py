@@ -5,16 +5,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from elastic_cp.client.changes.comparison import Change
 from elastic_cp.client.pages.coverage import period
 from elastic_cp.client.pages.profiles import profiles_by_component, signs_of
 from elastic_cp.client.pages.rendering import Curve, render
 from elastic_cp.client.pages.titles import names_of
 from elastic_cp.client.results import modes
-from elastic_cp.client.results.comparison import LEAST_SIMILARITY
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT
-from elastic_cp.client.results.tracking import Stage, caveats, drifted
+from elastic_cp.client.results.tracking import Stage, caveats
 
 MOST_TICKS = 6
 
@@ -25,14 +25,17 @@ class Track:
     title: str
     last_title: str | None
     """None if the last result has no component for it."""
-    shares: tuple[float, float]
+    shares: tuple[float | None, float | None]
+    """In the first result, and in the latest that tells it."""
+    change: Change | None
+    """From the first period to the latest that can be compared with it."""
     similarity: float
-    """Both as in the latest result that has it; the shares also as in the first."""
+    """In the latest result that has it."""
     least_alike: str
     """The mode in which it has moved most."""
     drifted_in: str | None
     has_returned: bool
-    sizes: Curve
+    sizes: Curve | None
     likenesses: Curve
 
 
@@ -42,6 +45,7 @@ def tracks_page(stages: Sequence[Stage]) -> str:
     ticks = [str(own[-1] if all(dates) else number) for number, own in enumerate(dates, 1)]
     units = {modes.unit(stage.result) for stage in stages}
     unit = units.pop() if len(units) == 1 else None
+    counted = {at: stage.sizes for at, stage in enumerate(stages) if not isinstance(stage.sizes, str)}
     first_titles, last_titles = _titles(stages[0].result), _titles(stages[-1].result)
 
     def chart(values: dict[int, float], low: float, high: float, text: Callable[[float], str]) -> Curve:
@@ -54,28 +58,27 @@ def tracks_page(stages: Sequence[Stage]) -> str:
 
     def track(number: int) -> Track:
         own = {at: stage for at, stage in enumerate(stages) if stage.numbers[number] != ABSENT}
-        sizes = {
-            at: float((stage.weights if unit else stage.shares)[number])
-            for at, stage in own.items()
-            if stage.has_sizes[number]
-        }
+        told = {at: each for at, each in counted.items() if np.isfinite(each.weights[number])}
+        sizes = {at: float(each.weights[number]) for at, each in told.items()}
+        shares = [float(told[at].shares[number]) if at in told else None for at in (0, max([1, *told]))]
+        last = counted[max(counted)].compared if counted else None
+        figures = (last.before, last.after, last.change, last.low, last.high, last.listed) if last else ()
         likenesses, latest = (
             {at: float(stage.similarities[number]) for at, stage in own.items()},
             own[max(own)],
         )
-        away = [at for at, stage in enumerate(stages) if drifted(stage, stages[0])[number]]
+        away = [at for at, each in counted.items() if each.drifted[number]]
         return Track(
             name=f"c{number}",
             title=first_titles[number],
             last_title=last_titles[latest.numbers[number]] if latest is stages[-1] else None,
-            shares=(stages[0].shares[number], latest.shares[number]),
+            shares=(shares[0], shares[1]),
+            change=Change._make(each[number].item() for each in figures) if figures else None,
             similarity=latest.similarities[number],
             least_alike=min(latest.cosines, key=lambda mode: latest.cosines[mode][number]),
             drifted_in=names[away[0]] if away else None,
-            has_returned=len(stages) - 1 not in away,
-            sizes=chart(
-                sizes, 0, _round_top(max(sizes.values(), default=0)), _short if unit else "{:.1%}".format
-            ),
+            has_returned=max(counted, default=0) not in away,
+            sizes=chart(sizes, 0, _round_top(max(sizes.values())), _short) if sizes else None,
             likenesses=chart(likenesses, 0.6 * (min(likenesses.values()) >= 0.6), 1, "{:.2f}".format),
         )
 
@@ -89,7 +92,7 @@ def tracks_page(stages: Sequence[Stage]) -> str:
         unconverged=[name for name, stage in zip(names, stages, strict=True) if not stage.result.converged],
         compared=list(stages[0].cosines),
         unit=unit,
-        least_similarity=LEAST_SIMILARITY,
+        is_counted=bool(counted),
         version=stages[-1].result.summary.software_version,
     )
 
@@ -97,7 +100,7 @@ def tracks_page(stages: Sequence[Stage]) -> str:
 def _titles(result: ResultFolder) -> list[str]:
     hidden = hidden_modes(result)
     signs = {mode: signs_of(result, mode) for mode in result.modes if mode not in hidden}
-    names = names_of(profiles_by_component(result, signs, {}), are_shares=result.nonnegative)
+    names = names_of(profiles_by_component(result, signs), are_shares=result.nonnegative)
     return [": ".join(filter(None, words)) for words in names]
 
 

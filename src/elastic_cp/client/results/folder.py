@@ -17,7 +17,7 @@ from elastic_cp import objects
 from elastic_cp.client.results.cells import as_cells
 from elastic_cp.client.results.factor import Factor, damage_named
 from elastic_cp.client.results.held import HeldFolder
-from elastic_cp.client.results.layout import FIRST, PARTS, PREVIOUS, SUMMARY, SUMS
+from elastic_cp.client.results.layout import PARTS, PREVIOUS, SUMMARY, SUMS
 from elastic_cp.client.results.mirror import Mirror
 from elastic_cp.client.results.old_closed_dates import with_closed_dates_in_doubt
 from elastic_cp.client.results.prediction import RowsByLabel, predict, predict_smoothed
@@ -116,14 +116,7 @@ class ResultFolder:
 
     def previous_factor(self, mode: str) -> pa.Table | None:
         """The factor that the job was warm-started from. A private long mode's is not kept."""
-        return self._earlier(mode, previous_file(self.path, mode))
-
-    def first_factor(self, mode: str) -> pa.Table | None:
-        """The components' first selves, from the second warm start on."""
-        return self._earlier(mode, previous_file(self.path, mode, FIRST))
-
-    def _earlier(self, mode: str, path: Path) -> pa.Table | None:
-        """As `factor` gives it. The nodes have kept dates as text, and truths as integers."""
+        path = previous_file(self.path, mode)
         try:
             with damage_named(path):
                 # `read_table` would import Arrow's datasets, and pandas with them: a quarter of a second.
@@ -132,7 +125,9 @@ class ResultFolder:
             self.check_unchanged()
         if table is None:
             return None
-        with contextlib.suppress(pa.ArrowException, InputError):  # They may have been of another kind.
+        with contextlib.suppress(
+            pa.ArrowException, InputError
+        ):  # The nodes kept dates as text, and truths as integers.
             if (kind := self.stored(mode).label_type) in (pa.date32(), pa.bool_(), pa.uint64()):
                 table = table.set_column(0, LABEL, table[LABEL].cast(kind))
         return table.take(pc.sort_indices(table[LABEL]))

@@ -3,17 +3,12 @@
 import itertools
 from collections.abc import Collection, Sequence
 
-import numpy as np
-
-from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import shown_as
 from elastic_cp.client.results.modes import label_text, named, numbering_of, plural, time_of
-from elastic_cp.client.results.observed import UNOBSERVED, WHOLE, Doubts, doubts_of
-from elastic_cp.client.results.overlap import LEAST_CHANGE
+from elastic_cp.client.results.observed import UNOBSERVED, Doubts
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, HOURS_A_DAY
-from elastic_cp.tensor.factor_files import LABEL
 
 MOST_NAMES = 14
 
@@ -49,17 +44,3 @@ def _runs_of_hours(hours: list[int]) -> list[str]:
             DAY_NAMES[day] + f" from {own[0]:02}:00 to {own[-1] + 1:02}:00" * (len(own) < HOURS_A_DAY)
         )
     return names
-
-
-def may_lack_much(result: ResultFolder, mode: str) -> bool:
-    """Whether it has wholly dark labels, unless its warm start observed them to be slight."""
-    dark = [label for label, doubt in doubts_of(result).get(mode, {}).items() if doubt == WHOLE]
-    origin = result.summary.warm_start
-    if not (dark and origin and mode in result.exported_modes and (before := result.previous_factor(mode))):
-        return bool(dark)
-    is_dark = np.isin(label_tables.texts_of(before[LABEL].combine_chunks()), dark)
-    doubts = label_tables.unpacked(origin.doubts).get(mode, {})
-    if is_dark.sum() < len(dark) or any(doubts.get(label, 0) >= UNOBSERVED for label in dark):
-        return True
-    columns = (np.abs(own.to_numpy()) for own in before.drop_columns(LABEL).columns)
-    return any(own[is_dark].sum() >= LEAST_CHANGE * own.sum() for own in columns)

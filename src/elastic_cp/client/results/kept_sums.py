@@ -1,12 +1,12 @@
 """Which sums by day and label a result keeps, shares and hands on.
 
 Rules:
-- No table has an axis of riders. Sums by day go wherever the result's dates go, and so do all its sums.
+- No table has an axis of riders. Sums by day go with the mode that gave the result its dates.
 - A warm start is handed the whole days of the last eight weeks, unless its own period has enough of them.
-- A copy that is shared has one mode in a table, and no label by the hour, since finer cells can show a trip.
+- A shared copy sums a label by day or by hour, and by nothing else, since finer cells can show a trip.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from datetime import date
 
 import msgspec
@@ -14,12 +14,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import are_personal, has_other_dates, time_of
 from elastic_cp.client.results.observed import folding_of
 from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.sum_files import EARLIER, OWN
-from elastic_cp.client.results.summary import Summary
+from elastic_cp.client.results.summary import Summary, stand_for_months
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, day_of, weekdays_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, are_months, day_of, days_of, weekdays_of
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.sums.outages import with_outages
@@ -27,6 +28,10 @@ from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, Table, joined, 
 
 HISTORY_DAYS = 7 * DAYS_A_WEEK
 """With a week of its own, a result then has as many weeks as the documented window."""
+LEAST_CUT = 0.02
+"""Of a day's counts."""
+FEW_ROWS = 0.001
+"""Of a period's. If more were erased or incomplete, the weeks before it are handed on no further."""
 
 
 def as_exported(sums: Sums, summary: Summary) -> Sums:
@@ -45,14 +50,39 @@ def as_exported(sums: Sums, summary: Summary) -> Sums:
     return sums
 
 
-def without_modes(sums: Sums | None, omitted: Collection[str], has_dates: bool) -> Sums | None:
-    return sums.without(omitted) if sums and (has_dates or DAY not in sums.labels) else None
+def shared(found: Mapping[str, Sums], whole: Summary, summary: Summary) -> dict[str, Sums]:
+    """By whose they are, for the copy of a `whole` result that has this `summary`.
+
+    Where its dates are kept back but not its weekdays, its whole days are moved to 1970.
+    """
+    origin, kept = summary.warm_start, dict[str, Sums]()
+    first = min(
+        (own.labels[DAY].values.min(initial=day_of(date.max)) for own in found.values() if DAY in own.labels),
+        default=0,
+    )
+    for whose, sums in found.items():
+        has_lost_dates = bool(whole.dates and not summary.dates)
+        if whose == EARLIER:
+            if not (origin and whole.warm_start):
+                continue
+            has_lost_dates |= bool(whole.warm_start.dates and not origin.dates)
+        if DAY in sums.labels and not (summary.dates or summary.weekday_counts) and summary.omitted_modes:
+            continue
+        if DAY in sums.labels and has_lost_dates:
+            if stand_for_months(whole.dates) or whole.has_personal_times:
+                kept[whose] = sums.without([*TIME, *summary.omitted_modes])
+                continue
+            sums = _whole_days(sums, whole) if whose == OWN else sums
+            days = sums.labels[DAY].values - first // DAYS_A_WEEK * DAYS_A_WEEK
+            sums = replace(sums, labels=sums.labels | {DAY: Labels(days)})
+        kept[whose] = sums.without(summary.omitted_modes)
+    return kept
 
 
 def for_a_copy(sums: Sums) -> Sums:
     time = tuple(axis for axis in TIME if axis in sums.labels)
     modes = [axis for axis in sums.labels if axis not in TIME]
-    return sums.only([time, *((*time[:1], mode) for mode in modes), *((mode,) for mode in modes)])
+    return sums.only([time, *((axis, mode) for axis in time for mode in modes), *((mode,) for mode in modes)])
 
 
 def to_hand_on(result: ResultFolder, since: date | None, until: date | None) -> Sums | None:
@@ -65,21 +95,33 @@ def to_hand_on(result: ResultFolder, since: date | None, until: date | None) -> 
     older, own = result.sums(EARLIER), sums.labels[DAY].values
     if not (older and origin) or origin.read_differently or origin.unchecked:
         return sums
+    if origin.dataset and summary.dataset:
+        erased = summary.dataset.erased_rows.since(origin.dataset.erased_rows)
+        if erased.rows > FEW_ROWS * (summary.nnz + summary.repeats):
+            return sums
     if older.withheld or sums.withheld or list(older.labels) != list(sums.labels):
         return sums
     is_kept = (older.labels[DAY].values < own[0]) & (older.labels[DAY].values > own[-1] - HISTORY_DAYS)
     return total([sums, _on_days(older, is_kept)]).narrowed() if is_kept.any() else sums
 
 
+def whole_dates(summary: Summary) -> set[date]:
+    return {*summary.dates}.difference(summary.partial_dates, summary.slight_dates)
+
+
 def whole_days(result: ResultFolder) -> Sums | None:
     """Its own sums, without the dates that are closed or partial. Hours that an end may lack are unknown."""
     summary, sums = result.summary, result.sums(OWN)
     if sums is None or DAY not in sums.labels:
-        return sums
-    days, whole = (
-        sums.labels[DAY].values,
-        {*summary.dates}.difference(summary.partial_dates, summary.slight_dates),
-    )
+        return sums and _by_labelled_dates(result, sums)
+    if stand_for_months(summary.dates) or (summary.dated_by and are_personal(result, summary.dated_by)):
+        return sums.without(TIME)
+    return _whole_days(sums, summary) if summary.dates else sums
+
+
+def _whole_days(sums: Sums, summary: Summary) -> Sums:
+    days, whole = sums.labels[DAY].values, whole_dates(summary)
+    whole -= _cut_ends(sums, summary, whole)
     kept = _on_days(sums, np.isin(days, _days(whole).values))
     if summary.slight_dates and min(summary.dates) in whole:  # That night completes the first date.
         night = _on_days(sums, days == day_of(summary.slight_dates[0]))
@@ -97,6 +139,43 @@ def whole_days(result: ResultFolder) -> Sums | None:
         return replace(table, unknown=own if table.unknown is None else own | table.unknown)
 
     return replace(kept, tables=tuple(map(marked, kept.tables)))
+
+
+def _cut_ends(sums: Sums, summary: Summary, whole: Collection[date]) -> set[date]:
+    """At an end that was not named: a date that lacks hours in which its weekday's other dates are busy."""
+    if summary.slight_dates or not whole or (by_hour := sums.over(DAY, HOUR)) is None:
+        return set()
+    days, cut = sums.labels[DAY].values, set()
+    for option, end, step in (("since", min(whole), 1), ("until", max(whole), -1)):
+        like = [day_of(own) for own in whole if own != end and own.weekday() == end.weekday()]
+        if like and not summary.options.get(option):
+            usual = np.abs(by_hour[np.isin(days, like)][:, ::step])
+            beyond = np.argmax(by_hour[days == day_of(end)][0, ::step] != 0)
+            cut |= (
+                {end} if usual[:, :beyond].min(axis=0).sum() > LEAST_CUT * usual.mean(axis=0).sum() else set()
+            )
+    return cut
+
+
+def _by_labelled_dates(result: ResultFolder, sums: Sums) -> Sums:
+    """Dates that were stored as text or numbers are only labels to the reader."""
+    for mode in (
+        mode for mode in result.exported_modes if mode in sums.labels and time_of(result, mode) == "date"
+    ):
+        days = days_of(sums.labels[mode].to_arrow())
+        if days is None or are_months(days) or are_personal(result, mode) or has_other_dates(result, mode):
+            continue
+        sums = sums.taken(mode, np.argsort(days))
+        labels = {DAY: Labels(np.sort(days))} | {
+            axis: own for axis, own in sums.labels.items() if axis != mode
+        }
+        tables = [
+            own.over((mode, *(axis for axis in own.axes if axis != mode)))
+            for own in sums.tables
+            if mode in own.axes
+        ]
+        return Sums(labels, tuple(replace(own, axes=(DAY, *own.axes[1:])) for own in tables), sums.withheld)
+    return sums
 
 
 def has_own_past(dates: Collection[date], earlier: Collection[date]) -> bool:

@@ -151,6 +151,12 @@ def _certain_time(result: ResultFolder, mode: str) -> Time | None:
     return None if calendar.named_weekdays(labels) is None else "weekday"
 
 
+def are_personal(result: ResultFolder, mode: str) -> bool:
+    """Whether its dates are the riders' own, and so no calendar of the counts."""
+    summary = result.summary
+    return _is_of_births(result, mode) or (summary.has_personal_times and not summary.options.get("since"))
+
+
 def _is_of_births(result: ResultFolder, mode: str) -> bool:
     """A day of birth is not the day of a count."""
     return not _BIRTH.isdisjoint(words_of(result.summary.made_from(mode)[0]))

@@ -19,9 +19,11 @@ from elastic_cp.tensor.labelling import users
 def origin_of(earlier: ResultFolder) -> Origin:
     summary, dates, spreads = earlier.summary, sorted(earlier.summary.dates), spreads_to_keep(earlier)
     are_private = dates and not summary.without_dates_of(hidden_modes(earlier)).dates
-    doubts = doubts_of(earlier)
-    dark = {mode: {label: WHOLE for label in own if own[label] == WHOLE} for mode, own in doubts.items()}
     common = label_tables.unpacked(summary.common_labels)
+    dark = {
+        mode: {label: WHOLE for label in own if own[label] == WHOLE}
+        for mode, own in doubts_of(earlier).items()
+    }
     common_and_dark = {
         mode: users.packed(np.array([label in common[mode] for label in sorted(own)]))
         for mode, own in dark.items()
@@ -37,20 +39,17 @@ def origin_of(earlier: ResultFolder) -> Origin:
         earlier.location,
         *summary.identity,
         summary.weights,
-        dates=dates[:1] + dates[-1:],
+        dates=summary.ends,
         has_counts=summary.has_counts and not summary.omitted_components,
-        total=summary.full_total,
+        dataset=summary.dataset,
         weekdays=summary.weekdays,
         may_be_cut=summary.may_be_cut,
         spread=spreads,
-        weekday_hours=summary.weekday_hours,
-        weekday_bounds=summary.weekday_bounds,
         privately_dated_by=list(map(summary.names.asked_as, summary.date_sources)) if are_private else [],
         handfuls=handfuls(earlier, spreads),
-        doubts=label_tables.packed(dark),  # These may have no rows.
-        withheld_parts=summary.withheld_parts,
+        doubts=label_tables.packed(dark),
         reading=reading_of(summary),
-        by_row=ByRow(_by_row(earlier, common), _by_row(earlier, doubts), common_and_dark),
+        by_row=ByRow(_by_row(earlier, common), common_and_dark),
     )
 
 
@@ -67,7 +66,7 @@ def for_fewer_rows(
             if mode in tables and len(own.labels) < len(whole[mode].labels)
         }
 
-    by_row = replace(by_row, common_labels=of_kept(by_row.common_labels), doubts=of_kept(by_row.doubts))
+    by_row = replace(by_row, common_labels=of_kept(by_row.common_labels))
     return replace(origin, by_row=by_row)
 
 

@@ -3,18 +3,18 @@
 import os
 import shutil
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from elastic_cp.client.results import kept_sums, label_tables
-from elastic_cp.client.results.changes import with_own_calendar
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
-from elastic_cp.client.results.gaps import may_lack_much
 from elastic_cp.client.results.hidden import are_shown, hidden_modes, were_shown
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED
@@ -24,14 +24,16 @@ from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
 from elastic_cp.client.results.sum_files import EARLIER, OWN, write_sums
-from elastic_cp.client.results.summary import Origin, Summary
+from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow, text_array
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.factor_files import LABEL
-from elastic_cp.tensor.sums.tables import Sums
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.sums.tables import DAY, Sums
 
 FORMAT_WITH_JUDGED_ORIGIN = 3
 """An earlier result does not say whether the dates of its warm start were private."""
@@ -43,9 +45,6 @@ def strip(
     """Only what is known to be harmless is copied: not a report, which may show any mode."""
     summary, few = _shared(result, hidden_modes(result, omit), all_components)
     summary = replace(summary, withheld_parts=_withheld_parts(result, summary.omitted_modes, few))
-    summary = replace(
-        summary, warm_start=summary.warm_start and _without_rare_rows(result, summary.warm_start)
-    )
     columns = [name for number, name in enumerate(result.components) if number not in few]
     origin, kept = result.summary.warm_start, summary.warm_start
     has_lost_origin, has_lost_dates = origin and not kept, origin and kept and origin.dates != kept.dates
@@ -57,19 +56,29 @@ def strip(
             for path in filter(Path.exists, [*result.files(mode), *earlier]):
                 _copy(result, mode, path, staging / "result" / path.relative_to(result.path), columns)
         # Beside the other components, sums would show the pattern of one that is left out.
-        for whose in () if few else (OWN, EARLIER) if kept else (OWN,):
-            has_dates = bool(summary.dates and (whose == OWN or (kept and kept.dates)))
-            if sums := kept_sums.without_modes(result.sums(whose), summary.omitted_modes, has_dates):
-                write_sums(staging / "result", whose, _shown_sums(result, whose, sums))
+        for whose, sums in ({} if few else _shown_sums(result, summary)).items():
+            write_sums(staging / "result", whose, sums)
         result.check_unchanged()
         summary.write(staging / "result")
-        with_own_calendar(ResultFolder(staging / "result")).write(staging / "result")
         return Summary.read(staging / "result")
 
 
-def _shown_sums(result: ResultFolder, whose: str, sums: Sums) -> Sums:
-    shown = are_shown if whose == OWN else were_shown
-    return kept_sums.for_a_copy(sums).lacking(lambda mode, labels: ~shown(result, mode, labels.to_arrow()))
+def _shown_sums(result: ResultFolder, summary: Summary) -> dict[str, Sums]:
+    """Nothing tells which labels were common in the weeks before the warm start's own."""
+    found, origin = {}, result.summary.warm_start
+    for whose, shown in ((OWN, are_shown), (EARLIER, were_shown)):
+        if sums := result.sums(whose):
+            if whose == EARLIER and origin and origin.dates and DAY in sums.labels:
+                sums = sums.taken(DAY, np.flatnonzero(sums.labels[DAY].values >= day_of(origin.dates[0])))
+            sums = kept_sums.for_a_copy(sums.without(summary.omitted_modes))
+            found[whose] = sums.lacking(partial(_are_hidden, result, shown))
+    return kept_sums.shared(found, result.summary, summary)
+
+
+def _are_hidden(
+    result: ResultFolder, shown: Callable[[ResultFolder, str, pa.Array], Array], mode: str, labels: Labels
+) -> Array:
+    return ~shown(result, mode, labels.to_arrow())
 
 
 def _shared(
@@ -83,9 +92,6 @@ def _shared(
         )
     spread = {mode: found for mode in result.modes if (found := spread_of(result, mode))}
     summary = for_sharing(replace(result.summary, spread=spread), hidden)
-    known = result.summary.omitted_gaps
-    dark = [mode for mode in summary.omitted_gaps if mode in known or may_lack_much(result, mode)]
-    summary = replace(summary, omitted_gaps=dark)
     partly = [mode for mode in summary.common_labels if mode not in hidden]
     sizes = {mode: int(are_shown(result, mode, result.labels(mode)).sum()) for mode in partly}
     summary = replace(summary, shape=list(map(sizes.get, result.modes, result.shape)))
@@ -123,18 +129,6 @@ def _withheld_parts(
         if (part := np.delete(part, list(few))).any():
             parts[mode] = part.tolist()
     return parts
-
-
-def _without_rare_rows(result: ResultFolder, origin: Origin) -> Origin:
-    """Where the copy has a label but not its earlier row, the warm start is like a copy itself."""
-    parts = dict(origin.withheld_parts)
-    for mode in origin.rare_labels:
-        if (table := result.previous_factor(mode)) is not None:
-            labels = table[LABEL].combine_chunks()
-            if (is_shown := were_shown(result, mode, labels)).sum() < are_shown(result, mode, labels).sum():
-                rows = np.column_stack([table[name].to_numpy() for name in result.components])
-                parts[mode] = _with_part_of(rows, is_shown, parts.get(mode)).tolist()
-    return replace(origin, withheld_parts=parts)
 
 
 def _with_part_of(rows: Array, is_shown: Array, earlier: list[float] | None) -> Array:

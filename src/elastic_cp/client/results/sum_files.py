@@ -13,8 +13,9 @@ from elastic_cp.client.results.layout import SUMS
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
+from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.sums.tables import DAY, HOUR, Sums, Table, joined
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, Table, joined
 
 OWN, EARLIER = "own", "earlier"
 """Whose sums a file has: the result's, or those that its warm start handed on."""
@@ -25,6 +26,7 @@ _FACTS = b"elastic_cp.sums"
 class _Facts(msgspec.Struct):
     tables: int
     axes: list[str]
+    own_axes: list[str]
     days: list[int]
     """Also those without a row."""
     withheld: dict[str, float]
@@ -36,8 +38,9 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
         return
     (result / SUMS).mkdir(exist_ok=True)
     days = sums.labels[DAY].values.tolist() if DAY in sums.labels else []
-    facts = {_FACTS: msgspec.json.encode(_Facts(len(sums.tables), list(sums.labels), days, sums.withheld))}
     for number, table in enumerate(sums.tables):
+        own_facts = _Facts(len(sums.tables), list(sums.labels), list(table.axes), days, sums.withheld)
+        facts = {_FACTS: msgspec.json.encode(own_facts)}
         unknown = np.zeros(table.values.shape, bool) if table.unknown is None else table.unknown
         is_listed = (table.values != 0) | unknown
         columns = {}
@@ -49,6 +52,11 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
             else:
                 columns[axis] = pa.DictionaryArray.from_arrays(codes, labels.to_arrow())
         values = table.values[is_listed]
+        # Programs may read this column from every Parquet file of a result.
+        first = next(
+            (columns[axis] for axis in table.axes if axis not in TIME), pa.nulls(len(values), pa.string())
+        )
+        columns = {LABEL: first} | columns
         columns[SUM] = as_arrow(values if values.dtype.kind == "f" else values.astype(np.int64))
         columns[UNKNOWN] = as_arrow(unknown[is_listed])
         with written(result / SUMS / f"{whose}-{number}.parquet") as file:
@@ -78,7 +86,7 @@ def read_sums(result: Path, whose: str) -> Sums | None:
 
 def _dense(table: pa.Table, facts: _Facts) -> Sums:
     labels, places = {}, []
-    for axis in (name for name in table.column_names if name in facts.axes):
+    for axis in facts.own_axes:
         column = table[axis].combine_chunks()
         if axis in (DAY, HOUR):
             own = as_numpy(column.view(pa.int32()))

@@ -28,6 +28,7 @@ from elastic_cp.tensor.stored.erased_rows import NONE_ERASED, ErasedRows
 T = TypeVar("T")
 
 FORMAT = 5
+FORMAT_WITH_SUMS = 5
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""
 
@@ -83,6 +84,17 @@ def count_weekdays(dates: Collection[datetime.date], *, are_whole: bool) -> list
     return [numbers.count(weekday) for weekday in range(7)] if numbers else []
 
 
+def open_parts(said: InputOptions, dates: Collection[datetime.date]) -> list[float]:
+    """By weekday, the part of a period's dates that was not closed. Empty without closed dates."""
+    first, last = said.since or min(dates, default=None), said.until or max(dates, default=None)
+    if not (said.closed and first and last):
+        return []
+    span = [first + datetime.timedelta(days) for days in range((last - first).days + 1)]
+    closed = {*said.closed}.intersection(span).difference(dates)
+    lost, due = ([each.weekday() for each in own] for own in (closed, span))
+    return [1 - lost.count(weekday) / max(due.count(weekday), 1) for weekday in range(7)]
+
+
 def stand_for_months(dates: Collection[datetime.date]) -> bool:
     return are_months((date - EPOCH).days for date in dates)
 
@@ -118,7 +130,6 @@ class ByRow(msgspec.Struct, frozen=True):
     """A warm start's tables of labels, in a job's record. There they go by the order of its stored rows."""
 
     common_labels: dict[str, bytes] = {}
-    doubts: dict[str, bytes] = {}
     common_and_dark: dict[str, bytes] = {}
     """Labels that it did not observe at all may have no rows, so these go by the order of `Origin.doubts`."""
 
@@ -133,22 +144,20 @@ class Origin(msgspec.Struct, frozen=True):
     dates: list[datetime.date] = []
     """Its first and its last."""
     has_counts: bool = True
-    total: float | None = None
+    dataset: DatasetVersion | None = None
     weekdays: list[int] = []
     """How many Mondays, Tuesdays and so on it had. Empty where that was not recorded."""
     may_be_cut: bool = False
     """It may have had only a part of some day, so that `weekdays` is not certain."""
     spread: dict[str, Spread] = {}
-    weekday_hours: WeekdayHours = ()
-    weekday_bounds: WeekdayBounds = ()
     privately_dated_by: list[str] = []
     """The modes, as `--modes` had them, that `--public` must name before `dates` are shown."""
     handfuls: dict[int, str] | None = None
     """The components that a handful of people made, each with their mode. None if they were not judged."""
     doubts: LabelTables = {}
+    """The labels that it did not observe at all, so that a station keeps its name through a long closure."""
     rare_labels: LabelTables = {}
     """Those that it did not show, although this result does. Its rows of them may be one rider's."""
-    withheld_parts: dict[str, list[float]] = {}
     read_differently: list[str] = []
     """The options by which its input was read otherwise than this result's."""
     unchecked: list[str] = []
@@ -160,16 +169,16 @@ class Origin(msgspec.Struct, frozen=True):
 
 
 class Change(msgspec.Struct, frozen=True):
-    """The counts in one of the earlier result's components, with its pattern held fixed."""
+    """The observed counts of two periods in one component, with its pattern held fixed."""
 
     component: int
     before: float
     after: float | None
-    """None where it cannot be told."""
-    standard_error: float = 0.0
-    """Of `after`, where a sample was counted."""
-    expected: float | None = None
-    """`before` on this period's days."""
+    change: float | None = None
+    low: float | None = None
+    high: float | None = None
+    """A share and its 95% interval, each None where it has no bound."""
+    listed: bool = False
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
@@ -248,6 +257,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     has_partial_days: bool = False
     partial_dates: list[datetime.date] = []
     weekday_counts: list[int] = []
+    weekday_open_parts: list[float] = []
+    """As `open_parts` gave them, where the closed dates are kept back."""
     weekday_hours: WeekdayHours = ()
     weekday_bounds: WeekdayBounds = ()
     day_shares: list[tuple[datetime.date, float]] = []
@@ -257,8 +268,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """By mode, how many unobserved labels `strip` took out of `doubts`."""
     withheld_parts: dict[str, list[float]] = {}
     """By mode, the part of each component that lay in the rows which `strip` took out."""
-    omitted_gaps: list[str] = []
-    """The omitted modes of which some label was not observed at all, so that the weights lack it."""
     withheld_lists: dict[str, list[int | None]] = {}
     """By column, the packed sizes of the filters' lists that `strip` took out."""
     unused_labels: dict[str, list[int]] = {}
@@ -321,6 +330,17 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         """How many Mondays, Tuesdays and so on the input had. Empty if its dates are not known."""
         dates = set() if stand_for_months(self.dates) else set(self.dates).difference(self.slight_dates)
         return self.weekday_counts or count_weekdays(dates, are_whole=self.total is not None)
+
+    @property
+    def ends(self) -> list[datetime.date]:
+        """Its first and its last date, if its rows or its options tell them."""
+        named = [msgspec.convert(self.options.get(name), datetime.date | None) for name in ("since", "until")]
+        dates = sorted(self.dates or (filter(None, named) if all(named) else ()))
+        return dates[:1] + dates[-1:]
+
+    @property
+    def open_parts(self) -> list[float]:
+        return self.weekday_open_parts or open_parts(msgspec.convert(self.options, InputOptions), self.dates)
 
     @property
     def may_be_cut(self) -> bool:
@@ -401,16 +421,14 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         summary = replace(summary, options=self.options | declared)
         if is_kept:
             # The mode's rows cannot be compared without the number of each weekday, which names no date.
-            return replace(
-                summary, weekday_counts=self.weekdays, has_partial_days=self.may_be_cut, warm_start=origin
-            )
-        origin = origin and replace(
-            origin, weekdays=[], may_be_cut=False, weekday_hours=(), weekday_bounds=()
-        )
+            summary = replace(summary, weekday_counts=self.weekdays, weekday_open_parts=self.open_parts)
+            return replace(summary, has_partial_days=self.may_be_cut, warm_start=origin)
+        origin = origin and replace(origin, weekdays=[], may_be_cut=False)
         return replace(
             summary,
             has_partial_days=False,
             weekday_counts=[],
+            weekday_open_parts=[],
             weekday_hours=(),
             weekday_bounds=(),
             warm_start=origin,
@@ -421,12 +439,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         # A list of cards that were left out can be guessed from its hashes.
         withheld = [(mode, "") for mode, _ in self.options.get("leave_out", ())]
         summary, filters = self.without_dates_of(omit), msgspec.to_builtins(self.filters_without(omit))
-        if (origin := summary.warm_start) and not {*(self.doubts or ()), *origin.doubts}.isdisjoint(omit):
-            # What was not observed can no longer be left out of the comparison.
-            summary = replace(summary, warm_start=replace(origin, has_counts=False))
-        doubts = label_tables.unpacked(self.doubts or {})
-        dark = {mode for mode in omit if label_tables.WHOLE in doubts.get(mode, {}).values()}
-        summary = replace(summary, omitted_gaps=sorted({*self.omitted_gaps, *dark}))
         summary = summary.with_labels(lambda mode, labels: [mode not in omit] * len(labels))
         unknown = self.options.get("unknown") and self.options["unknown"] | {"packed": None}
         return replace(
@@ -455,7 +467,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, common_labels=common, doubts=doubts, strays=kept(self.strays), warm_start=origin)
 
     def without_origin(self) -> "Summary":
-        """As after a cold start."""
+        """As after a cold start, and without its changes."""
         return replace(
             self, warm_start=None, similarities=[], changed_components=[], changes=[], unexplained=None
         )
@@ -513,4 +525,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             raise InputError(f"{folder} is not a result: {SUMMARY}: {error.strerror}") from error
         if len(summary.weights) != summary.rank or len(summary.shape) != len(summary.modes):
             raise InputError(f"{path} is damaged: its weights, rank, modes and shape disagree")
+        if summary.format < FORMAT_WITH_SUMS:  # Those were differences of two models.
+            return replace(summary, changes=[], changed_components=[], unexplained=None)
         return summary

@@ -1,43 +1,63 @@
 """Each component of the first of several results, followed through the others.
 
 Rules:
-- Patterns are compared by the mean of their modes' cosines. The riders and dates, which are new in every
-  period, do not count. Nor does a mode in which a result has none of the first's labels, as numbered days.
+- Its counts are those that each period observed, divided among the first result's patterns.
+- Similarities are means of the modes' cosines. The riders and dates, which are new in every period, do not
+  count. Nor does a mode in which a result has none of the first's labels, as numbered days.
 - Labels that either of two results did not observe, or that `strip` withheld, do not count in their cosine.
 - Numbers that have moved on, in a mode named for days or longer periods, are compared where they overlap.
 - A result that was warm-started from one in the series keeps that one's numbers, however far a component has
   moved. Any other is matched with the first, one to one, the most alike pair first.
 """
 
-import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.client.results.comparison import LEAST_KEPT, LEAST_SIMILARITY
-from elastic_cp.client.results.counted_days import counted_weekdays
-from elastic_cp.client.results.first_selves import of_length_one
+from elastic_cp.client.changes.comparison import Comparison
+from elastic_cp.client.changes.period import CannotTell
+from elastic_cp.client.results.counts import (
+    COMPONENT,
+    Counted,
+    counted_against,
+    ends_of,
+    observed_by,
+    require_read_alike,
+)
+from elastic_cp.client.results.division import Divided, Patterns
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.gaps import gaps, may_lack_much
+from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days, plural
+from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.names import is_among
-from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at, weekdays_at
-from elastic_cp.client.results.overlap import LEAST_CHANGE
+from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at
+from elastic_cp.client.results.patterns import own_patterns
 from elastic_cp.client.results.people import riders_of
-from elastic_cp.client.results.periods import dates_tell_length
 from elastic_cp.client.results.readings import differences, reading_of, unchecked
-from elastic_cp.client.results.strays import without_strays
+from elastic_cp.client.results.sides import OF_PERIODS
+from elastic_cp.client.results.similarity import cosines
 from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.search.likeness import paired
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, weekdays_of
-from elastic_cp.tensor.source import InputOptions
+
+LEAST_COVERED = 0.95
+"""Of a component's usual count. With less, its weight would show as a fall what was only not observed."""
+
+
+@dataclass(frozen=True)
+class Sizes:
+    """A period's counts in the first result's patterns."""
+
+    weights: Array
+    """NaN where too little was observed."""
+    shares: Array
+    compared: Comparison | None
+    """With the first period. None for that one."""
+    drifted: Array
 
 
 @dataclass(frozen=True)
@@ -48,57 +68,101 @@ class Stage:
     numbers: Array
     """Its own component, or ABSENT where it has too few."""
     cosines: dict[str, Array]
-    observed: Array
-    """The part of the component that lies where this result observed."""
-    has_unseen_gaps: bool = False
-    """It lacks labels of a mode that some result omits, so nothing tells which components they were in."""
-
-    @property
-    def has_sizes(self) -> Array:
-        """Otherwise its weight would show as a fall what was only not observed."""
-        is_whole = (self.observed > 1 - LEAST_CHANGE) & (not self.has_unseen_gaps)
-        return np.asarray((self.numbers != ABSENT) & is_whole)
+    sizes: Sizes | str
+    """Or why they cannot be told."""
 
     @property
     def similarities(self) -> Array:
         return np.asarray(np.mean(list(self.cosines.values()), axis=0).round(4))
 
-    @property
-    def weights(self) -> Array:
-        return self.result.weights[self.numbers]
-
-    @property
-    def shares(self) -> Array:
-        return np.asarray(np.abs(self.weights) / (np.abs(self.result.weights).sum() or 1))
-
 
 def followed(results: Sequence[ResultFolder]) -> list[Stage]:
     first, modes, stages = results[0], _compared_modes(results), list[Stage]()
-    patterns = {mode: (first.labels(mode), of_length_one(first.matrix(mode))) for mode in modes}
-    omitted = {mode for result in results for mode in result.summary.omitted_modes}
     for result in results:
-        cosines = {}
-        for mode, (labels, before) in patterns.items():
-            rows, now = rows_among(result.labels(mode), labels), of_length_one(result.matrix(mode))
-            if is_among(mode, "day date week month quarter year period") and _has_moved_on(
-                labels, result.labels(mode)
-            ):
-                before = before * np.isin(np.arange(len(labels)), rows)[:, None]
-                now = now * (rows != ABSENT)[:, None]
-            before, now = (
-                of_length_one(own * _are_compared(*pair, mode)[:, None])
-                for own, pair in ((before, (first, result)), (now, (result, first)))
-            )
-            cosines[mode] = np.abs(before[rows[rows != ABSENT]].T @ now[rows != ABSENT])
+        found = {mode: _cosines(first, result, mode) for mode in modes}
         numbers = _kept_numbers(result, stages) if stages else np.arange(first.rank)
         if numbers is None:
-            numbers = _matched(np.mean(list(cosines.values()), axis=0))
-        own = {mode: each[np.arange(first.rank), numbers] for mode, each in cosines.items()}
-        dark = [mode for mode in omitted if may_lack_much(result, mode)]
-        stages.append(
-            Stage(result, numbers, own, np.ones(first.rank), bool(dark or result.summary.omitted_gaps))
-        )
-    return [replace(stage, observed=_observed_parts(stage, stages, modes)) for stage in stages]
+            numbers = _matched(np.mean(list(found.values()), axis=0))
+        own = {mode: each[np.arange(first.rank), numbers] for mode, each in found.items()}
+        stages.append(Stage(result, numbers, own, ""))
+    return [replace(stage, sizes=sizes) for stage, sizes in zip(stages, _sizes(stages), strict=True)]
+
+
+def _sizes(stages: Sequence[Stage]) -> list[Sizes | str]:
+    first, found = stages[0].result, list[Sizes | str]()
+    start: Sizes | str = "no later result can be compared with it"
+    alike = {first.summary.identity}  # And those whose warm starts have compared the lists.
+    for stage in stages[1:]:
+        result = stage.result
+        readings, origin = [reading_of(each.summary) for each in (first, result)], result.summary.warm_start
+        if (
+            origin
+            and (origin.job, origin.version) in alike
+            and not origin.read_differently + origin.unchecked
+        ):
+            alike.add(result.summary.identity)
+        try:
+            counted = _against(first, result)
+            if result.summary.identity not in alike:
+                require_read_alike(counted, differences(*readings), unchecked(*readings))
+            compared, divided = counted.compared(COMPONENT, len(stages) - 1), counted.divided
+            found.append(
+                _with_shares(compared.after, divided.covered, divided, compared, _drifted(counted, stage))
+            )
+            if isinstance(start, str):
+                start = _of_first(first, divided.covered)
+        except CannotTell as why:
+            found.append(str(why))
+    return [start, *found]
+
+
+def _against(first: ResultFolder, result: ResultFolder) -> Counted:
+    later = observed_by(result)
+    since, until = ends_of(result.summary, later.period) if later.period.dates else (None, None)
+    return counted_against(first, later, since, until, result.summary)
+
+
+def _drifted(counted: Counted, stage: Stage) -> Array:
+    """Only the later fit tells whose the counts are that lie outside the first patterns."""
+    if not stage.result.summary.has_counts:
+        return counted.divided.is_changed
+    own = own_patterns(stage.result, counted.sides.sums.labels, bool(counted.sides.since))
+    rows = {axis: each[:, stage.numbers] for axis, each in own.rows.items()}
+    later = Patterns(
+        own.weights[stage.numbers] * (stage.numbers != ABSENT), own.times[..., stage.numbers], rows
+    )
+    return replace(counted, patterns=[*counted.patterns, later]).divided.is_changed
+
+
+def _of_first(first: ResultFolder, covered_beside_next: Array) -> Sizes:
+    """A weekday or a label that it lacks altogether shows only beside another period."""
+    counted, own = _against(first, first), observed_by(first)
+    divided, ends = counted.divided, (counted.sides.since, counted.sides.until)
+    has_gaps = any(table.unknown is not None and table.unknown.any() for table in own.sums.tables)
+    has_gaps |= bool(ends[0] and ends[1] and len(own.period.dates) <= (ends[1] - ends[0]).days)
+    covered = np.minimum(divided.covered, covered_beside_next if has_gaps else 1)
+    return _with_shares(
+        divided.sums[:, : len(own.period.dates) or 1].sum(axis=1), covered, divided, None, divided.is_changed
+    )
+
+
+def _with_shares(
+    counts: Array, covered: Array, divided: Divided, compared: Comparison | None, drifted: Array
+) -> Sizes:
+    weights = np.where(covered >= LEAST_COVERED, counts, np.nan)
+    return Sizes(weights, weights / ((counts.sum() + divided.unexplained) or 1), compared, drifted)
+
+
+def _cosines(first: ResultFolder, result: ResultFolder, mode: str) -> Array:
+    labels, later = first.labels(mode), result.labels(mode)
+    before, now = (
+        one.matrix(mode) * _are_compared(one, other, mode)[:, None]
+        for one, other in ((first, result), (result, first))
+    )
+    if is_among(mode, OF_PERIODS) and _has_moved_on(labels, later):
+        before = before * (rows_among(labels, later) != ABSENT)[:, None]
+        now = now * (rows_among(later, labels) != ABSENT)[:, None]
+    return cosines(labels, before, later, now)
 
 
 def _has_moved_on(first: pa.Array, later: pa.Array) -> bool:
@@ -116,105 +180,30 @@ def _has_moved_on(first: pa.Array, later: pa.Array) -> bool:
 def _are_compared(result: ResultFolder, other: ResultFolder, mode: str) -> Array:
     labels, sizes = result.labels(mode), sizes_of(result.matrix(mode), result.weights)
     is_withheld = may_be_withheld(other.summary, mode, other.labels(mode), labels, sizes)
-    return np.asarray(_are_observed((result, other), mode, labels) & ~is_withheld)
-
-
-def _are_observed(results: Sequence[ResultFolder], mode: str, labels: pa.Array) -> Array:
-    return np.asarray(
-        np.max([own_doubts_at(result, mode, labels) for result in results], axis=0) < UNOBSERVED
-    )
-
-
-def _observed_parts(stage: Stage, stages: Sequence[Stage], modes: Sequence[str]) -> Array:
-    """By the components of the first stage, or for that one by those of the second."""
-    other = stages[stage is stages[0]]
-    parts = np.ones(other.result.rank)
-    for mode in modes:
-        if not (is_observed := _are_observed([stage.result], mode, other.result.labels(mode))).all():
-            rows = np.abs(other.result.matrix(mode))
-            parts *= 1 - rows[~is_observed].sum(axis=0) / rows.sum(axis=0).clip(1e-30)
-    if mode_of_days(other.result) not in modes:
-        parts *= _parts_on_weekdays(other.result, stage.result.summary.weekdays)
-    return np.asarray(parts[other.numbers] * _parts_on_counted_dates(stage.result, stages)[stage.numbers])
-
-
-def _counted(result: ResultFolder) -> Array:
-    """By weekday. All 0 where that is not known."""
-    with contextlib.suppress(InputError):
-        if result.summary.weekdays:
-            return counted_weekdays(result)
-    return np.array(result.summary.weekdays or [0] * DAYS_A_WEEK)
-
-
-def _parts_on_counted_dates(result: ResultFolder, stages: Sequence[Stage]) -> Array:
-    """Of each component, where some of a weekday's dates were closed or dark, and another period has more."""
-    options, counts = msgspec.convert(result.summary.options, InputOptions), _counted(result)
-    if not ((dates := result.summary.dates) and counts.any()):
-        return np.ones(result.rank)
-    span = np.arange(day_of(options.since or min(dates)), day_of(options.until or max(dates)) + 1)
-    most = np.max([_counted(stage.result) for stage in stages], axis=0)
-    due = np.bincount(weekdays_of(span), minlength=DAYS_A_WEEK).clip(counts, most)
-    growth, mode = np.where(counts > 0, due / counts.clip(1), 1), mode_of_days(result)
-    if mode and (days := weekdays_at(result, mode, result.labels(mode))) is not None:
-        rows = np.abs(result.matrix(mode)) + 1e-30
-        whole = growth[days] * without_strays(result, [mode]).get(mode, 1.0)
-        return np.asarray(rows.sum(axis=0) / (whole @ rows)).clip(max=1)
-    return np.full(result.rank, counts.sum() / (counts @ growth) if dates_tell_length(result) else 1.0)
-
-
-def _parts_on_weekdays(result: ResultFolder, weekdays: Sequence[int]) -> Array | float:
-    """Of each component, on the weekdays that another period has. Without a mode of days, all weigh alike."""
-    own, is_there = np.array(result.summary.weekdays), np.array(weekdays) > 0
-    # A Tuesday after a Monday lacks nothing: it is as long.
-    if is_there.all() or sum(weekdays) >= own.sum():
-        return 1.0
-    if (mode := mode_of_days(result)) and (
-        days := weekdays_at(result, mode, result.labels(mode))
-    ) is not None:
-        rows = np.abs(result.matrix(mode))
-        return np.asarray(1 - rows[~is_there[days]].sum(axis=0) / rows.sum(axis=0).clip(1e-30))
-    return float(own[is_there].sum() / own.sum()) if dates_tell_length(result) else 1.0
-
-
-def drifted(stage: Stage, first: Stage) -> Array:
-    """A component that lies mostly on what was not observed cannot be said to have moved."""
-    is_told = np.minimum(stage.observed, first.observed) >= LEAST_KEPT
-    return np.asarray((stage.numbers == ABSENT) | (is_told & (stage.similarities < LEAST_SIMILARITY)))
+    doubts = np.maximum(*(own_doubts_at(each, mode, labels) for each in (result, other)))
+    return np.asarray((doubts < UNOBSERVED) & ~is_withheld)
 
 
 def caveats(stages: Sequence[Stage], names: Sequence[str]) -> list[str]:
     """What keeps the results with these names from being compared in full."""
-    notes, first = [], reading_of(stages[0].result.summary)
-    alike = {stages[0].result.summary.identity}  # And those whose warm starts have compared the lists.
+    notes, unknown = [], dict[str, list[str]]()
     served = np.any([own for stage in stages if (own := stage.result.summary.weekdays)], axis=0)
-    for name, result in zip(names, (stage.result for stage in stages), strict=True):
+    for name, stage in zip(names, stages, strict=True):
+        result = stage.result
         weekdays = [count or not served[day] for day, count in enumerate(result.summary.weekdays)]
-        unnamed = [f"some {plural(result, mode)}" for mode in result.summary.omitted_gaps]
-        if lacking := gaps(result, doubts_of(result), weekdays, hidden_modes(result)) + unnamed:
+        if lacking := gaps(result, doubts_of(result), weekdays, hidden_modes(result)):
             notes.append(f"{name} did not observe {', '.join(lacking)}, so that is not compared")
-        days, first_days = (int(_counted(each).sum()) for each in (result, stages[0].result))
-        if days and first_days and days != first_days and _has_a_period(result):
+        if isinstance(stage.sizes, str):
+            unknown.setdefault(stage.sizes, []).extend([name] * (stage is not stages[0]))
+            continue
+        days, first_days = (sum(each.summary.weekdays) for each in (result, stages[0].result))
+        if stage.sizes.compared and stage.sizes.compared.after_dates and days != first_days:
             notes.append(
                 f"{name} has {days:,} days where the first has {first_days:,}, and weights sum over those"
             )
-        if options := differences(first, reading_of(result.summary)):
-            notes.append(f"{name} was read differently from the first, by {', '.join(options)}")
-        origin = result.summary.warm_start
-        if (
-            origin
-            and (origin.job, origin.version) in alike
-            and not (origin.read_differently + origin.unchecked)
-        ):
-            alike.add(result.summary.identity)
-        if result.summary.identity not in alike and (options := unchecked(first, reading_of(result.summary))):
-            stripped = f"a list of {', '.join(options)} was stripped"
-            notes.append(f"{name} may have been read differently from the first: {stripped}")
-    return notes
-
-
-def _has_a_period(result: ResultFolder) -> bool:
-    mode = mode_of_days(result)
-    return bool(mode and has_the_dates(result, mode)) or dates_tell_length(result)
+    return notes + [
+        f"the counts of {', '.join(own)} cannot be told: {why}" for why, own in unknown.items() if own
+    ]
 
 
 def _compared_modes(results: Sequence[ResultFolder]) -> list[str]:

@@ -10,17 +10,15 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.results.lookup import ABSENT, rows_among
-from elastic_cp.client.results.summary import Origin, Summary
+from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 
 MOST_GROWTH = 4
 
 
-def may_be_withheld(
-    copy: Summary | Origin | None, mode: str, held: pa.Array, labels: pa.Array, sizes: Array
-) -> Array:
+def may_be_withheld(copy: Summary, mode: str, held: pa.Array, labels: pa.Array, sizes: Array) -> Array:
     """`held` are the copy's labels. `labels` are all of the other period's, which has these `sizes` there."""
-    if copy is None or mode not in copy.withheld_parts:
+    if mode not in copy.withheld_parts:
         return np.zeros(len(labels), bool)
     weights = np.abs(copy.weights)
     share = weights @ copy.withheld_parts[mode] / (weights.sum() or 1)

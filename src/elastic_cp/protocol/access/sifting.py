@@ -56,5 +56,4 @@ def _others(pruner: Pruner, mode: str, own: EarlierRows) -> EarlierRows:
     if not (is_erased := pruner.are_erased(mode, own.labels)).any():
         return own
     kept = np.flatnonzero(~is_erased)
-    first_selves = None if own.first_selves is None else own.first_selves[kept]
-    return EarlierRows(own.labels.take(kept), own.rows[kept], first_selves, own.is_sample)
+    return EarlierRows(own.labels.take(kept), own.rows[kept], own.is_sample)

@@ -1,0 +1,333 @@
+"""A result's observed counts as the comparison takes them. The report, `changes` and `track` ask here.
+
+Rules:
+- The later side is the newest week. A longer period that shares no date with its warm start is taken whole.
+- The warm start's sums give the earlier side only if both inputs were read alike.
+- Dates that stand for months, or that are the riders' own, are no calendar. Such periods are compared whole.
+"""
+
+import contextlib
+import functools
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import date, timedelta
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.client.changes.comparison import Comparison, compare
+from elastic_cp.client.changes.period import CannotTell, Period
+from elastic_cp.client.results.division import Divided, Patterns, divided
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.kept_sums import whole_days
+from elastic_cp.client.results.names import is_among
+from elastic_cp.client.results.patterns import earlier_patterns, own_patterns
+from elastic_cp.client.results.readings import MOSTLY_SLIGHT
+from elastic_cp.client.results.sides import OF_PERIODS, Observed, Sides
+from elastic_cp.client.results.sum_files import EARLIER
+from elastic_cp.client.results.summary import (
+    FORMAT_WITH_SUMS,
+    Change,
+    DatasetVersion,
+    Origin,
+    Summary,
+    stand_for_months,
+)
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, date_of
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums
+
+COMPONENT, WEEKDAY, HOUR_OF_DAY = "%component", "%weekday", HOUR
+"""What can be compared besides a mode's labels. The % may be left out unless a mode has that name."""
+SLIGHT = 0.05
+"""By so much may the totals differ where an option that usually takes a few rows has changed."""
+
+
+@dataclass(frozen=True)
+class Counted:
+    sides: Sides
+    patterns: Sequence[Patterns]
+    """Of one fit, or of two with the earlier first. Empty where components are no shares of counts."""
+    worth: float | None
+    """Of an event, where the values are amounts."""
+
+    @property
+    def modes(self) -> list[str]:
+        return [axis for axis in self.sides.sums.labels if axis not in TIME]
+
+    @property
+    def tables(self) -> int:
+        """How many a report shows: one for each mode, and those of components, patterns, days and hours."""
+        return len(self.modes) + 4
+
+    def compared(self, by: str | None, tables: int | None = None) -> Comparison:
+        """None gives the total alone. Raises `CannotTell`."""
+        sides, squares = self.sides, self.worth
+        labels: Sequence[object]
+        by = by if by is None or by in self.modes else f"%{by.removeprefix('%')}"
+        if by and by == self._longest:
+            return (tables is None and self.finest) or self._by_labels(by, tables, None)
+        if by and by in self.modes:
+            return self._by_labels(by, tables, self.finest)
+        if by == COMPONENT:
+            sums, variances, observed, *_ = self.divided
+            return self._compared(range(len(sums)), sums, observed, variances, tables, self.finest)
+        if by == HOUR_OF_DAY and HOUR in sides.sums.labels:
+            labels, (sums, observed) = sides.sums.labels[HOUR].to_list(), sides.summed(HOUR)
+        elif by == WEEKDAY and sides.since:
+            labels, (sums, observed) = DAY_NAMES, sides.summed(None)
+            sums = sums * (sides.slots == np.arange(DAYS_A_WEEK)[:, None])
+        elif by is None:
+            labels, (sums, observed) = [None], sides.summed(None)
+        else:
+            raise CannotTell(f"the result has no sums by {by[1:]} on both sides; give the input")
+        return self._compared(
+            labels, sums, np.broadcast_to(observed, sums.shape), squares, tables, self.finest
+        )
+
+    def _compared(
+        self,
+        labels: Sequence[object],
+        sums: Array,
+        observed: Array,
+        squares: Array | float | None,
+        tables: int | None,
+        finer: Comparison | None,
+    ) -> Comparison:
+        counts, *earlier = self.sides.counts(labels, sums, observed, squares)
+        since, until = self.sides.since, self.sides.until
+        return compare(counts, earlier, since=since, until=until, tables=tables or self.tables, finer=finer)
+
+    @functools.cached_property
+    def finest(self) -> Comparison | None:
+        """By the mode with most labels, whose variation the others borrow while weeks are few."""
+        if self._longest:
+            with contextlib.suppress(CannotTell):
+                return self._by_labels(self._longest, None, None)
+        return None
+
+    @property
+    def _longest(self) -> str | None:
+        return max(self.modes, key=self.sides.sums.sizes.__getitem__, default=None)
+
+    def _by_labels(self, mode: str, tables: int | None, finer: Comparison | None) -> Comparison:
+        sums, observed = self.sides.summed(mode)
+        return self._compared(
+            self.sides.sums.labels[mode].to_list(), sums, observed, self.worth, tables, finer
+        )
+
+    @functools.cached_property
+    def divided(self) -> Divided:
+        if not self.patterns:
+            raise CannotTell("components are compared only under the poisson loss without a ridge")
+        self.compared(None)  # Refuses sides that share no day.
+        found = divided(self.sides, self.patterns, self.worth or 1.0, self.tables)
+        if len(self.patterns) == 1 or not (found.is_changed.any() or found.unexplained):
+            return found
+        # The later fit has drawn its components anew, so only the earlier patterns tell their sizes.
+        earlier = divided(self.sides, self.patterns[:1], self.worth or 1.0, self.tables)
+        return earlier._replace(is_changed=found.is_changed)
+
+
+def counted(result: ResultFolder, since: date | None = None, until: date | None = None) -> Counted:
+    """Raises `CannotTell`."""
+    summary, origin, own = result.summary, result.summary.warm_start, observed_by(result)
+    earlier = _handed_on(result, origin) if origin else None
+    if own.period.dates:
+        first, last = ends_of(summary, own.period)
+        dates = earlier.period.dates if earlier else ()
+        is_apart = bool(dates) and (dates[-1] < first or dates[0] > last or dates[0] >= first)
+        until = until or last
+        since = since or (
+            first if is_apart and until == last else max(first, until - timedelta(DAYS_A_WEEK - 1))
+        )
+    if not (earlier or (since and own.period.dates and own.period.dates[0] < since)):
+        raise CannotTell(_why_no_past(summary))
+    if origin and earlier and not own.period.dates:
+        _require_like_lengths(summary, origin)
+    sides = sides_of(own, earlier, since, until)
+    found = Counted(sides, _blended(result, sides), _worth(summary))
+    if origin and len(sides.periods) > 1:
+        require_read_alike(found, origin.read_differently, origin.unchecked)
+    return found
+
+
+def require_read_alike(found: Counted, differing: Sequence[str], unchecked: Sequence[str]) -> None:
+    """Takes the options that differ, and those whose lists were stripped."""
+    options = [*differing, *unchecked]
+    if options and not (
+        MOSTLY_SLIGHT.issuperset(options) and abs(found.compared(None).total.change) <= SLIGHT
+    ):
+        raise CannotTell(
+            f"the two periods {'were' if differing else 'may have been'} read differently, by "
+            f"{', '.join(options)}{'' if differing else ', whose list was stripped'}; fit both with the same "
+            "options, or with --read-alike if their rows are of the same kinds all the same"
+        )
+
+
+def counted_against(
+    result: ResultFolder, later: Observed, since: date | None, until: date | None, its: Summary | None = None
+) -> Counted:
+    """Another period's sums against the result's own, in its patterns. `its` is that period's summary."""
+    own = observed_by(result)
+    if its:
+        own = _with_erased(own, result.summary.dataset, its)
+        if not own.period.dates:
+            _require_like_lengths(its, result.summary)
+    sides = sides_of(later, own, since, until)
+    return Counted(sides, _own_patterns(result, sides), _worth(result.summary))
+
+
+def sides_of(later: Observed, earlier: Observed | None, since: date | None, until: date | None) -> Sides:
+    """Numbered days or weeks are summed over beside dates, and where they have moved on."""
+    if earlier and bool(earlier.period.dates) != bool(later.period.dates):
+        raise CannotTell("only one of the periods has dates, so their days cannot be matched")
+    if later.period.dates and not any(
+        since and until and since <= day <= until for day in later.period.dates
+    ):
+        raise CannotTell(f"there is no whole day from {since} to {until}; name a period that has one")
+    moved = [axis for axis in later.sums.labels if axis not in TIME and is_among(axis, OF_PERIODS)]
+    if earlier and not later.period.dates:
+        known = {axis: set(own.to_list()) for axis, own in earlier.sums.labels.items()}
+        moved = [axis for axis in moved if set(later.sums.labels[axis].to_list()) != known.get(axis)]
+    later = Observed(later.sums.without(moved), later.period)
+    earlier = earlier and Observed(earlier.sums.without(moved), earlier.period)
+    return Sides.of(later, earlier, *((since, until) if later.period.dates else (None, None)))
+
+
+def observed_by(result: ResultFolder) -> Observed:
+    summary = result.summary
+    if summary.only_given:
+        raise CannotTell("the fit has --absent unknown, so its sums are of whichever cells were given")
+    if (sums := whole_days(result)) is None:
+        raise CannotTell(
+            "an earlier release made this result, and kept no sums of the observed rows; fit it again"
+            if summary.format < FORMAT_WITH_SUMS
+            else "this copy has no sums of the observed rows; use the whole result"
+        )
+    are_counts = summary.loss_name == "poisson" or summary.value_is == "count"
+    if not are_counts or any(table.values.min(initial=0) < 0 for table in sums.tables):
+        raise CannotTell("the values are not known to be counts; if they are, fit with --value-is count")
+    if DAY in sums.labels and not len(sums.labels[DAY]):
+        raise CannotTell("no date is known to be a whole day; name the period with --since and --until")
+    return Observed(sums, _period(sums, summary))
+
+
+def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
+    """Of a dated period. A named end counts even if it was closed."""
+    named = [msgspec.convert(summary.options.get(name), date | None) for name in ("since", "until")]
+    return (named[0], named[1]) if named[0] and named[1] else (period.dates[0], period.dates[-1])
+
+
+def _period(sums: Sums, summary: Summary, own: Summary | Origin | None = None) -> Period:
+    dates = tuple(map(date_of, sums.labels[DAY].values.tolist())) if DAY in sums.labels else ()
+    return Period(dates)
+
+
+def _handed_on(result: ResultFolder, origin: Origin) -> Observed | None:
+    if (sums := result.sums(EARLIER)) is None or (DAY in sums.labels and not len(sums.labels[DAY])):
+        return None
+    return _with_erased(Observed(sums, _period(sums, result.summary, origin)), origin.dataset, result.summary)
+
+
+def _with_erased(earlier: Observed, read: DatasetVersion | None, later: Summary) -> Observed:
+    """Erased riders' rows are gone from the earlier days, and those of later days were never stored."""
+    if not (read and later.dataset and read.name == later.dataset.name):
+        return earlier
+    erased = later.dataset.erased_rows.since(read.erased_rows)
+    weekly = [
+        erased.at_most(dates[0], dates[-1]) * DAYS_A_WEEK / len(dates)
+        if earlier.period.dates
+        else erased.rows
+        for dates in (earlier.period.dates, later.dates or earlier.period.dates)
+    ]
+    return earlier._replace(period=replace(earlier.period, erased=max(weekly) * _mean_value(later)))
+
+
+def _mean_value(summary: Summary) -> float:
+    return (summary.total or 0.0) / (summary.nnz + summary.repeats)
+
+
+def _why_no_past(summary: Summary) -> str:
+    if summary.warm_start:
+        return (
+            "the warm start had no sums of whole days, as when an earlier release made it or its dates were "
+            "stripped; start from a result of this release, or fit two weeks or more"
+        )
+    return "there is no earlier week; fit two weeks or more, or start from an earlier week's result"
+
+
+def _require_like_lengths(summary: Summary, earlier: Summary | Origin) -> None:
+    """Of periods whose sums are not by day."""
+    now, before = summary.ends, earlier.ends if isinstance(earlier, Summary) else earlier.dates
+    if summary.has_personal_times or stand_for_months(summary.dates):
+        return
+    advice = "which no mode tells apart; fit a part of the column of dates as a mode"
+    if summary.weekdays and earlier.weekdays:
+        is_unlike = summary.weekdays != earlier.weekdays or summary.may_be_cut or earlier.may_be_cut
+    else:
+        is_unlike = bool(now and before) and now[1] - now[0] != before[1] - before[0]
+    if is_unlike:
+        raise CannotTell(f"the periods have other days, {advice}")
+    if now and before and now != before and now[0] < before[1] and before[0] < now[1]:
+        raise CannotTell(f"the periods overlap, and share days {advice}")
+
+
+def _own_patterns(result: ResultFolder, sides: Sides) -> list[Patterns]:
+    summary = result.summary
+    is_whole = summary.has_counts and not summary.omitted_components
+    return [own_patterns(result, sides.sums.labels, bool(sides.since))] if is_whole else []
+
+
+def _blended(result: ResultFolder, sides: Sides) -> list[Patterns]:
+    """A fit follows the noise of its own rows. With both fits' patterns, it favours neither side."""
+    own = _own_patterns(result, sides)
+    if not own or len(sides.periods) == 1:
+        return own
+    if (earlier := earlier_patterns(result, sides.sums.labels, bool(sides.since))) is None:
+        return own
+    later, before = (len(each.dates) or 1 for each in sides.periods)
+    return [
+        earlier._replace(weights=earlier.weights * before),
+        own[0]._replace(weights=own[0].weights * later),
+    ]
+
+
+def _worth(summary: Summary) -> float | None:
+    return None if summary.value_is == "count" else summary.event_worth
+
+
+def with_changes(result: ResultFolder) -> Summary:
+    """Its summary, with what has become of its components, if that can be told."""
+    try:
+        by_component = (found := counted(result)).compared(COMPONENT)
+    except CannotTell:
+        return result.summary
+    columns = (
+        by_component.before,
+        by_component.after,
+        by_component.change,
+        by_component.low,
+        by_component.high,
+    )
+    changes = [
+        Change(
+            number,
+            before,
+            after,
+            _finite(change),
+            _finite(low),
+            _finite(high),
+            bool(by_component.listed[number]),
+        )
+        for number, (before, after, change, low, high) in enumerate(np.transpose(columns).tolist())
+    ]
+    changed = np.flatnonzero(found.divided.is_changed).tolist()
+    return replace(
+        result.summary, changes=changes, changed_components=changed, unexplained=found.divided.unexplained
+    )
+
+
+def _finite(figure: float) -> float | None:
+    return figure if np.isfinite(figure) else None

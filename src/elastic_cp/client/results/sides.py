@@ -1,0 +1,184 @@
+"""Two periods' sums side by side, over only the cells that both observed.
+
+Rules:
+- A label's day is not compared if outages took over half of it. Nothing else is lost with it.
+- Any other cell that an outage touched is left out of that weekday in every week, on both sides.
+- A label that one side lacks may be one that it withheld, unless it is far busier than all of those were.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import date, timedelta
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.client.changes.period import CannotTell, Counts, Period
+from elastic_cp.client.changes.weeks import MOST_WEEKS
+from elastic_cp.client.results.withheld import MOST_GROWTH
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.sums.tables import DAY, Axes, Sums, Table, aligned
+
+OF_PERIODS = "day date week month quarter year period"
+"""What a mode of numbers may be named for, whose labels move on from one period to the next."""
+
+
+class Observed(NamedTuple):
+    """A period with its sums, whose days are the period's dates. Undated sums have no such axis."""
+
+    sums: Sums
+    period: Period
+
+
+class Kept(NamedTuple):
+    """A table's cells that are compared. The first axis of `values` is that of the sides' columns."""
+
+    values: Array
+    """Zero where they are not."""
+    observed: Array
+    """By column, and by label where one axis was asked for."""
+    is_common: Array
+    """By slot and cell."""
+
+
+@dataclass(frozen=True)
+class Sides:
+    """Each column is one day of either period, or the whole of an undated one."""
+
+    sums: Sums
+    """Its axis of days has the columns."""
+    periods: tuple[Period, ...]
+    """The later first. Their dates are the columns'."""
+    weeks: Array
+    """By column: 0 on the later side, and from 1 on its week, counted backwards."""
+    slots: Array
+    """By column, its weekday. Without dates, all have 0."""
+    since: date | None
+    until: date | None
+
+    @staticmethod
+    def of(later: Observed, earlier: Observed | None, since: date | None, until: date | None) -> "Sides":
+        """Dated periods need both ends. The earlier one gives the dates that the later one lacks."""
+        sides = [later, earlier] if earlier else [later]
+        if not (since and until):
+            periods = tuple(own.period for own in sides)
+            return Sides(_joined(sides), periods, np.arange(2), np.zeros(2, int), None, None)
+        own_past = [day for day in later.period.dates if day < since]
+        older = (
+            [day for day in earlier.period.dates if day < since and day not in own_past] if earlier else []
+        )
+        end = since - timedelta(1)
+        if earlier and not (own_past or older):  # Such as another network's rows of the same dates.
+            older, end = list(earlier.period.dates), max(earlier.period.dates, default=end)
+        ages = sorted({(end - day).days // DAYS_A_WEEK for day in (*own_past, *older)})[:MOST_WEEKS]
+        weeks = {
+            day: 1 + ages.index(age)
+            for day in (*own_past, *older)
+            if (age := (end - day).days // DAYS_A_WEEK) in ages
+        }
+        after = dict.fromkeys((day for day in later.period.dates if since <= day <= until), 0)
+        chosen = [{day: weeks[day] for day in own_past if day in weeks} | after]
+        chosen += [{day: weeks[day] for day in older if day in weeks}] * bool(older)
+        sides = [_on_dates(own, list(dates)) for own, dates in zip(sides, chosen, strict=False)]
+        columns = np.array([(week, day.weekday()) for own in chosen for day, week in own.items()], int)
+        periods = tuple(own.period for own in sides)
+        return Sides(_joined(sides), periods, columns[:, 0], columns[:, 1], since, until)
+
+    def kept(self, table: Table, by: str | None = None) -> Kept:
+        """Of a table whose first axis is that of days."""
+        values, shape = table.values.astype(np.float64), (DAYS_A_WEEK, *table.values.shape[1:])
+        others = tuple(at for at, axis in enumerate(table.axes) if at and axis != by)
+        if table.unknown is None or not table.unknown.any():
+            return Kept(values, np.ones(values.sum(others).shape, bool), np.ones(shape, bool))
+        is_known, is_blank, is_common = ~table.unknown, np.zeros(values.shape, bool), np.ones(shape, bool)
+        for slot in np.unique(self.slots):
+            own = self.slots == slot
+            usual = np.abs(values[own] * is_known[own]).sum(axis=0) / is_known[own].sum(axis=0).clip(1)
+            lost = (usual * table.unknown[own]).sum(others, keepdims=True)
+            whole = usual[None].sum(others, keepdims=True)
+            is_blank[own] = (lost > whole / 2) | ~is_known[own].any(others, keepdims=True)
+            is_common[slot] = (is_known[own] | is_blank[own]).all(axis=0)
+        return Kept(values * is_common[self.slots] * ~is_blank, np.asarray(~is_blank.all(others)), is_common)
+
+    def summed(self, by: str | None) -> tuple[Array, Array]:
+        """The sums and whether they were observed, as (labels, columns), from the table that keeps most."""
+        found = []
+        for table in self.sums.tables:
+            if by is None or by in table.axes:
+                kept = self.kept(table if table.unknown is not None else table.over(_axes(by)), by)
+                axes = table.axes if table.unknown is not None else _axes(by)
+                found.append((Table(axes, kept.values).over(_axes(by)).values, kept.observed))
+        if not found:
+            raise CannotTell(f"the sums by {by} were not kept, since it has too many labels or is private")
+        sums, observed = max(found, key=lambda own: np.abs(own[0]).sum())
+        return np.atleast_2d(sums.T), np.atleast_2d(observed.T)
+
+    def counts(
+        self, labels: Sequence[Any], sums: Array, observed: Array, squares: Array | float | None
+    ) -> list[Counts]:
+        """One for each period, from arrays that are (labels, columns)."""
+        ends = np.cumsum([0, *(len(own.dates) or 1 for own in self.periods)])
+        return [
+            Counts(
+                period,
+                labels,
+                sums[:, own],
+                squares[:, own] if isinstance(squares, np.ndarray) else squares,
+                observed[:, own],
+            )
+            for period, own in zip(self.periods, map(slice, ends, ends[1:]), strict=True)
+        ]
+
+
+def _axes(by: str | None) -> Axes:
+    return (DAY, by) if by else (DAY,)
+
+
+def _on_dates(own: Observed, dates: Sequence[date]) -> Observed:
+    rows = own.sums.labels[DAY].values.searchsorted([day_of(each) for each in dates])
+    return Observed(own.sums.taken(DAY, rows), replace(own.period, dates=tuple(dates)))
+
+
+def _joined(sides: Sequence[Observed]) -> Sums:
+    parts, first = [], 0
+    for sums, period in sides:
+        tables = (
+            (own for own in sums.tables if DAY in own.axes) if period.dates else map(_with_a_day, sums.tables)
+        )
+        columns = Labels(np.arange(first, first := first + (len(period.dates) or 1)))
+        labels = {DAY: columns} | {axis: own for axis, own in sums.labels.items() if axis != DAY}
+        parts.append(replace(Sums.of(labels, tables), withheld=sums.withheld))
+    if len(parts) == 1:
+        return parts[0]
+    both = aligned(parts[0], parts[1])
+    marks = [_withheld_marks(*own) for own in zip(parts, both, reversed(both), reversed(parts), strict=True)]
+    added = []
+    for one, other, *own in zip(both[0].tables, both[1].tables, *marks, strict=True):
+        unknown = np.any(own, axis=0)
+        added.append(
+            Table(one.axes, np.add(one.values, other.values, dtype=float), unknown if unknown.any() else None)
+        )
+    return Sums(both[0].labels, tuple(added))
+
+
+def _with_a_day(table: Table) -> Table:
+    return Table(
+        (DAY, *table.axes), table.values[None], None if table.unknown is None else table.unknown[None]
+    )
+
+
+def _withheld_marks(own: Sums, wide: Sums, other: Sums, its: Sums) -> list[Array]:
+    """For each table of `wide`, which is `own` with the labels of `other`: its unknown cells."""
+    marks = [np.zeros(t.values.shape, bool) if t.unknown is None else t.unknown.copy() for t in wide.tables]
+    days = own.labels[DAY].values
+    for axis, amount in wide.withheld.items():
+        sizes = np.abs(np.asarray(other.over(axis))) * len(days) / len(its.labels[DAY])
+        is_absent = wide.labels[axis].positions_in(own.labels[axis]) < 0
+        rows = np.flatnonzero(is_absent & (sizes <= MOST_GROWTH * amount))
+        for table, unknown in zip(wide.tables, marks, strict=True):
+            if axis in table.axes:
+                np.moveaxis(unknown, table.axes.index(axis), 1)[days[:, None], rows] = True
+    return marks
