@@ -1,6 +1,6 @@
 # A last day that `--where` has emptied is not in an unnamed period
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** a review of this journal (model-run). A fit of one station, which has no rows on Sunday, has a period of six days. With `--until` it has seven.
@@ -18,4 +18,6 @@ Both silently made an ordinary partition's figures 3 to 10 times too low, which 
 
 **What stayed fixed.** Between the first and last kept rows, a dataset's fit without `--since` and `--until` now counts emptied dates as a fit of its files does.
 
-**Tests.** An expected failure in `tests/cli/test_what_input_cannot_tell.py`, with the stray row beside it. The partitions, and the agreement of a dataset with its files, are in `tests/cli/test_emptied_dates.py`.
+**Fixed** by claiming neither: [such dates are partial](../nearly-empty-dates.md#ends-that-a-filter-has-emptied).
+
+**Tests.** `tests/cli/test_what_input_cannot_tell.py`, with the stray row beside it. The partitions, and the agreement of a dataset with its files, are in `tests/cli/test_emptied_dates.py`.

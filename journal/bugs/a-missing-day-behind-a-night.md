@@ -9,7 +9,7 @@ if it has nothing from 05:00 on, and under half of what the date before has. Tha
 So dates without times, night buses and tiny inputs pass, as does a last night that completes the first day.
 
 We cut 2014's bike trips into files at 04:00, and left out each of 358 in turn. Before, 345 went unnoticed; now none does. None of the whole year's 365 dates is refused.
-Late daytime rows still hide a missing file, since they look like a holiday. Only a manifest shows that.
+Late daytime rows still hid a missing file, until [named dates were held against the rows](../nearly-empty-dates.md).
 
 `anomalies` took a `--baseline` of counts beside a result of cents, and silently gave it no vote, as if all its days were closed. A baseline of the other kind is now refused. Cents beside dollars are not told apart.
 

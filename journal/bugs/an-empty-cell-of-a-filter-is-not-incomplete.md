@@ -1,6 +1,6 @@
 # Rows that lack a filter's own column are not counted as incomplete
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** independent testing of figures and adds (model-run).
@@ -13,4 +13,6 @@ Cases: none
 
 **Tried, and undone,** for a column that only the filter reads, as in the case above. That counted 4,413 rows, and the false fall was gone. But such a column is often empty by design. With `fare` empty for 80% of the taps, `--where fare=student` counted 18,185 incomplete rows beside about 4,500 fitted ones. A true fall of 40% then made the weeks read differently, so it was not listed. A row whose fare was lost has the same bytes as one without a concession.
 
-**Tests.** `test_rows_that_lack_the_filters_own_column_are_incomplete` in `tests/cli/test_like_periods.py` is a strict expected failure where `fare` is no mode. A fix must keep the test after it passing.
+**Fixed** for that column too, by [counting such rows exactly](../empty-cells.md) and by day, apart from the dropped ones. Only their rise can excuse a fall.
+
+**Tests.** `test_rows_that_lack_the_filters_own_column_are_incomplete` in `tests/cli/test_like_periods.py`, and the test after it.

@@ -1,6 +1,6 @@
 # Incomplete rows are spread evenly over filters and days, and count after their repair
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** reading [the fix](readings-that-still-pass-as-alike.md), and by independent testing of figures and adds (model-run).
@@ -17,6 +17,6 @@ Two periods are compared if their shares are within 1%. So in the first two case
 
 **Cause.** A dataset keeps two counts a day, and no label or key of a dropped row. Rows without a time are spread over their batch's days as the others are, also in a fit of files.
 
-**Tried.** Nothing. The first and third cases need the dropped rows' labels and keys to be stored. In the second, no cell says which day a row is of.
+**Fixed** by [storing those rows](../empty-cells.md), and counting them when a tensor is opened.
 
-**Test.** `test_incomplete_rows_are_counted_where_they_are_missing` in `tests/cli/test_like_periods.py`, a strict expected failure for each case.
+**Test.** `test_incomplete_rows_are_counted_where_they_are_missing` in `tests/cli/test_like_periods.py`.

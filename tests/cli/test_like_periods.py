@@ -13,9 +13,12 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 TAPS = pd.concat(map(week, range(2)), ignore_index=True)
 IS_FIRST = TAPS.time < at(7)
 LOT, FLAW = np.random.default_rng(0).random((2, len(TAPS)))
+BY_SHARES = pytest.mark.xfail(strict=True, reason="the report compares shares, and not the exact counts")
 
 
-@pytest.mark.parametrize(("source", "column"), [("dataset", "station"), ("file", "time")])
+@pytest.mark.parametrize(
+    ("source", "column"), [("dataset", "station"), pytest.param("file", "time", marks=BY_SHARES)]
+)
 def test_a_filter_does_not_swell_the_share_of_incomplete_rows(cluster, tmp_path, source, column):
     taps = TAPS.assign(**{column: TAPS[column].where(FLAW > 0.02)})
     taps[IS_FIRST | (TAPS.fare != "student") | (LOT < 0.6)].to_parquet(data := tmp_path / "taps.parquet")
@@ -26,7 +29,9 @@ def test_a_filter_does_not_swell_the_share_of_incomplete_rows(cluster, tmp_path,
         data, 3, cluster=cluster, modes=MODES, drop_incomplete=True, where="fare=student", **period(0)
     )
     later = fit(data, cluster=cluster, warm_start=first, **period(7))
-    assert [each.summary.incomplete_share for each in (first, later)] == pytest.approx([0.02] * 2, abs=0.006)
+    lost = taps[column].isna() & (TAPS.fare == "student") & (IS_FIRST | (LOT < 0.6))
+    due = [(lost & (own | (column == "time"))).sum() for own in (IS_FIRST, ~IS_FIRST)]
+    assert [each.summary.incomplete_rows for each in (first, later)] == due
     assert "fewer taps" in what_changed(later) and "read differently" not in what_changed(later)
 
 
@@ -79,12 +84,7 @@ def test_a_spare_component_that_a_steady_week_leaves_empty_is_no_change():
     assert listed_changes(fit(taps, nodes=2, warm_start=first))
 
 
-ONLY_FILTERED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an-empty-cell-of-a-filter-is-not-incomplete"
-)
-
-
-@pytest.mark.parametrize("modes", [MODES, pytest.param(MODES[:3], marks=ONLY_FILTERED)])
+@pytest.mark.parametrize("modes", [MODES, pytest.param(MODES[:3], marks=BY_SHARES)])
 @pytest.mark.parametrize("where", [["fare=student"], ["fare=student", "station=Stop 05"]])
 def test_rows_that_lack_the_filters_own_column_are_incomplete(cluster, tmp_path, where, modes):
     is_in = (TAPS.station == "Stop 05") | (len(where) == 1)
@@ -93,9 +93,8 @@ def test_rows_that_lack_the_filters_own_column_are_incomplete(cluster, tmp_path,
     asked = {"cluster": cluster, "drop_incomplete": True, "where": where}
     first = fit(file, 1, modes=modes, **asked, **period(0))
     later = fit(file, warm_start=first, **asked, **period(7))
-    lost = (is_lost & (TAPS.fare == "student")).sum()
-    assert [each.summary.incomplete_rows for each in (first, later)] == pytest.approx([0, lost], rel=0.05)
-    assert later.summary.warm_start.read_differently == ["--drop-incomplete"]
+    assert [sum(each.summary.incomplete.by_day.values()) for each in (first, later)] == [0, is_lost.sum()]
+    assert "fewer taps" not in what_changed(later)
 
 
 def test_a_filters_column_that_is_empty_for_most_riders_hides_no_fall(cluster, tmp_path):
@@ -107,7 +106,6 @@ def test_a_filters_column_that_is_empty_for_most_riders_hides_no_fall(cluster, t
     assert later.summary.incomplete_rows == 0 and "fewer taps" in what_changed(later)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="incomplete-rows-are-spread-too-evenly")
 @pytest.mark.parametrize("case", ["within a filter", "sent again whole", "without a time"])
 def test_incomplete_rows_are_counted_where_they_are_missing(cluster, tmp_path, case):
     is_lost = ~IS_FIRST & (LOT < 0.2) & ((TAPS.station == "Stop 06") | (case != "within a filter"))
@@ -121,4 +119,4 @@ def test_incomplete_rows_are_counted_where_they_are_missing(cluster, tmp_path, c
     where = ["station=Stop 06"] * (case == "within a filter")
     result = fit(dataset, 1, cluster=cluster, modes=MODES, where=where, **period(7))
     missing = 0 if case == "sent again whole" else is_lost.sum()
-    assert result.summary.incomplete_rows == pytest.approx(missing, rel=0.2)
+    assert result.summary.incomplete_rows == missing

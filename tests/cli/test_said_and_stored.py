@@ -108,7 +108,8 @@ def test_a_later_add_may_bring_a_marker_that_no_stored_row_has(cluster, tmp_path
         with pytest.raises(InputError, match=f"rows whose {column} would count as missing"):
             add()
     else:
-        assert add().rows == len(first) + (later.fare != "-").sum()
+        assert add().rows == len(first) + len(later)
+        assert fit(dataset, 1, cluster=cluster).summary.incomplete_rows == (later.fare == "-").sum()
 
 
 @pytest.mark.parametrize("kind", [int, str])

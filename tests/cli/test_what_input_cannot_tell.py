@@ -8,14 +8,15 @@ from tests.cli.alike_weeks import MODES, Outage, at, week
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-def still(entry):
-    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{entry}.md", raises=AssertionError)
-
-
-@still("a-filter-can-empty-an-unnamed-end")
-def test_a_last_day_that_a_filter_has_emptied_is_in_the_period(cluster):
-    taps = Outage("Stop 00", at(6), at(7)).taken_from(week(0))
-    assert len(fit(taps, 1, cluster=cluster, modes=MODES, where="station=Stop 00").summary.dates) == 7
+def test_a_last_day_that_a_filter_has_emptied_is_partial_until_it_is_named(cluster):
+    taps, asked = (
+        Outage("Stop 00", at(6), at(7)).taken_from(week(0)),
+        {"modes": MODES, "where": "station=Stop 00"},
+    )
+    unnamed = fit(taps, 1, cluster=cluster, **asked).summary
+    assert unnamed.has_partial_days and unnamed.weekday_bounds[6] == (0, 1)
+    named = fit(taps, 1, cluster=cluster, until=at(6).date(), **asked).summary
+    assert len(named.dates) == 7 and not named.has_partial_days
 
 
 def test_a_stray_row_that_a_filter_leaves_out_is_no_day(cluster):

@@ -11,7 +11,7 @@ from elastic_cp import InputError
 from elastic_cp.client.options import checked
 from elastic_cp.tensor.days.calendar import Day, date_of, day_of
 from elastic_cp.tensor.days.period import checked_period, cut_weekdays
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import InputOptions, Seen
 
 MONDAY = 4
 ALL_DAY, UNTIL_21 = (1 << 24) - 1, (1 << 21) - 1
@@ -64,12 +64,20 @@ def from_date(first, days, *shares, weekdays=7):
     ("first", "days", "weekdays"),
     [("2014-11-27", 14, 7), ("2014-09-15", 16, 7), ("2015-01-01", 31, 7), ("2014-05-26", 26, 5)],
 )
-def test_a_thin_end_is_in_doubt_until_it_is_named_and_then_a_day(first, days, weekdays, share):
+def test_a_thin_end_is_in_doubt_until_it_is_named_and_then_a_day_unless_nearly_empty(
+    first, days, weekdays, share
+):
     *others, (last, _) = from_date(first, days, share, weekdays=weekdays)
     own = (*others, (last, taps(ALL_DAY, round(1000 * share))))
     assert read(own).partial_days == (own[0][0], last)
     assert read(own, since=first).partial_days == (last,)
     assert read(own, until=date_of(last)).partial_days == (own[0][0],)
+    if share < 0.1:
+        with pytest.raises(
+            InputError, match=f"only {1000 * share:.0f} of the usual 1,000 rows on .* {first}"
+        ):
+            read(own, since=first, until=date_of(last), closed=["sat", "sun"])
+        return
     named = read(own, since=first, until=date_of(last), closed=["sat", "sun"] if weekdays == 5 else None)
     assert named[:3] == (tuple(day for day, _ in own), (), ())
     closed = read(own, since=first, until=date_of(last), closed=["sat", "sun"])
@@ -137,7 +145,7 @@ def test_a_date_with_only_the_end_of_the_last_night_is_refused_until_it_is_close
 @pytest.mark.parametrize(
     "own",
     [
-        pytest.param(period(0, d0=taps(1, 1000), d1=taps(1, 30)), id="dates without times"),
+        pytest.param(period(0, d0=taps(1, 1000), d1=taps(1, 130)), id="dates without times"),
         pytest.param(period(2, d1=taps(0b11111, 900)), id="night buses"),
         pytest.param(period(3, 10, d1=taps(0b100, 1)), id="so few rows that it may be chance"),
         pytest.param(period(8, d0=taps(ALL_DAY - 0b1111, 970), d7=taps(0b1111, 30)), id="service days"),
@@ -145,3 +153,32 @@ def test_a_date_with_only_the_end_of_the_last_night_is_refused_until_it_is_close
 )
 def test_other_dates_with_only_small_hours_are_accepted(own):
     assert len(read(own, since=date_of(MONDAY), until=date_of(own[-1][0])).days) == len(own)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_dates_with_only_late_rows_are_refused_with_words_that_mend_it(seed):
+    draw = random.Random(seed)
+    days = draw.choice([7, 56])
+    lacking = sorted(draw.sample(range(days), draw.randint(1, 5 * days // 7)))
+    rows = [draw.randint(1, 40) if day in lacking else draw.randint(450, 1500) for day in range(days)]
+    own = tuple((MONDAY + day, taps(ALL_DAY, count)) for day, count in enumerate(rows))
+    span = {"since": date_of(MONDAY), "until": date_of(MONDAY + days - 1)}
+    with pytest.raises(InputError, match=f"only {rows[lacking[0]]} of the usual") as refusal:
+        read(own, **span)
+    closed = re.search(r"--closed (\S+), which keeps", str(refusal.value))[1].split(",")
+    assert read(own, **span, closed=closed).days == tuple(
+        MONDAY + day for day in range(days) if day not in lacking
+    )
+
+
+def test_a_festival_makes_no_other_date_missing():
+    own = period(7, d5=taps(ALL_DAY, 50_000))
+    assert len(read(own, since=date_of(MONDAY), until=date_of(MONDAY + 6)).days) == 7
+
+
+def test_dates_that_a_filter_has_emptied_beyond_an_unnamed_end_are_partial():
+    week = frozenset(range(MONDAY, MONDAY + 7))
+    own, seen = period(6)[1:], Seen(days=week, touched_days=week)
+    assert checked_period(own, InputOptions.for_new_job({}), seen=seen).partial_days == (MONDAY, MONDAY + 6)
+    named = checked_period(own, InputOptions.for_new_job({"until": date_of(MONDAY + 6)}), seen=seen)
+    assert (named.partial_days, named.days[-1]) == ((MONDAY,), MONDAY + 6)

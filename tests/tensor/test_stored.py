@@ -111,13 +111,15 @@ def check_a_question(rng, dataset, rows, stored_hours):
         rows = [row for row in rows if since <= row["time"].date() <= until]
     if rows and rng.random() < 0.6:
         column, keeps = rng.choice(["card", "station", "fare"]), rng.random() < 0.5
-        listed = {row[column] for row in rng.choices(rows, k=30 if column == "card" else 2)}
+        listed = {row[column] for row in rng.choices(rows, k=30 if column == "card" else 2)} - {None}
         options["where"] = [
             {"name": column, "keeps": keeps, "labels": list(map(str, listed)), "is_list": True}
         ]
         rows = [row for row in rows if (row[column] in listed) == keeps]
     cells = Counter()
     for row in rows:
+        if row["station"] is None and "station" in modes:
+            continue
         cell = tuple(PARTS[mode](row["time"]) if mode in PARTS else row[mode] for mode in modes)
         cells[cell] += 1 if options["count_rows"] else row["riders"]
     expected = {cell: value for cell, value in cells.items() if value}
@@ -159,7 +161,7 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
 
         rows = [row for path in sorted(added) for row in files[path]]
         rows = {(row["transaction"], row["card"]): row for row in rows}.values() if key else rows
-        rows = [row for row in rows if row["station"] and erased.isdisjoint(row.items())]
+        rows = [row for row in rows if erased.isdisjoint(row.items())]
         rows = [row for row in rows if on_service_day(row["time"], hours).date() >= first_day]
         assert dataset.record.rows_by_day == Counter(
             day_of(on_service_day(row["time"], hours).date()) for row in rows

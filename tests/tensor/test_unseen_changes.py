@@ -21,12 +21,7 @@ def test_without_an_id_rows_count_if_each_files_own_repeats_explain_those_betwee
     assert inspect(tmp_path, modes=FITTED).rows == 10_250
 
 
-HOLIDAY = pytest.mark.xfail(
-    strict=True, reason="a day without service and with a few taps gives the same files"
-)
-
-
-@pytest.mark.parametrize("late", [0, pytest.param(5, marks=HOLIDAY)])
+@pytest.mark.parametrize("late", [0, 5])
 def test_a_missing_file_is_noticed_behind_its_late_rows(tmp_path, late):
     write(tmp_path / "0.csv", taps(0))
     write(tmp_path / "2.csv", taps(1)[:late] + taps(2))

@@ -4,8 +4,8 @@ import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
-from itertools import starmap, zip_longest
-from typing import Any, ClassVar, Literal, TypeVar
+from itertools import zip_longest
+from typing import Any, ClassVar, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -15,6 +15,7 @@ import xxhash
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.days.calendar import TIME_PARTS, DayHours, date_of, joined_hours
+from elastic_cp.tensor.days.counts import DayCounts, tallied
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import Unknown
@@ -454,7 +455,7 @@ class Numerals(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Seen(msgspec.Struct, frozen=True, array_like=True):
-    """What some rows showed, besides their entries."""
+    """What some rows showed, besides their entries. Datasets keep it by position, so new fields come last."""
 
     lists: frozenset[str] = frozenset()
     """Those of `leave_out` that have a row's label."""
@@ -475,23 +476,28 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """Those by which the period would have other rows."""
     rows_on_their_date: tuple[int, ...] = ()
     """For the dated column, and then each of `dating.other_times`: the rows that have their date there."""
-    rows_a_week_before: tuple[int, ...] = ()
-    rows_a_week_after: tuple[int, ...] = ()
-    """Likewise, those whose date there is their own, or up to a week before it or after it."""
     day_hours: DayHours = ()
     """Those of the kept rows, by a dated column that is no mode."""
-    incomplete: dict[int, float] = {}
-    """By day, the rows that `--drop-incomplete` took."""
+    old_incomplete: dict[int, float] = {}
     users: dict[str, int] = {}
     """The riders of the filters' labels, as `filtered_users.marks` gives them."""
-    complete: dict[int, float] = {}
-    """By day, the rows that `--drop-incomplete` left."""
+    old_complete: dict[int, float] = {}
+    """Only a dataset's record of format 4 has these two, which `unstored.of_an_earlier_release` reads."""
+    counts: DayCounts = DayCounts()
+    rows_a_week_before: tuple[int, ...] = ()
+    rows_a_week_after: tuple[int, ...] = ()
+    """As `rows_on_their_date`, those whose date there is their own, or up to a week before it or after it."""
 
     @property
     def has_counts(self) -> bool:
         """Otherwise joining it twice changes nothing."""
-        by_day = self.day_hours, self.incomplete, self.complete
-        return bool(self.dark_rows or self.rows_on_their_date or any(by_day))
+        return bool(self.dark_rows or self.rows_on_their_date or self.day_hours or self.counts)
+
+    def without(self, marks: np.ndarray) -> "Seen":
+        """Some incomplete rows no longer count here."""
+        gone, counted = tallied(marks), self.counts.incomplete
+        left = {mark: rows for mark, own in counted.items() if (rows := own - gone.get(mark, 0))}
+        return msgspec.structs.replace(self, counts=msgspec.structs.replace(self.counts, incomplete=left))
 
     @property
     def served_days(self) -> frozenset[int]:
@@ -499,23 +505,16 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
         return self.days or self.touched_days
 
     def __or__(self, other: "Seen") -> "Seen":
-        def joined(own: Any, theirs: Any) -> Any:
+        def joined(name: str, own: Any, theirs: Any) -> Any:
+            if name == "day_hours":
+                return joined_hours(own + theirs) if own and theirs else own or theirs
             if isinstance(own, tuple):
                 return tuple(map(sum, zip_longest(own, theirs, fillvalue=0)))
+            if name == "users":
+                return joined_tables(own, theirs, operator.or_)
             return own + theirs if isinstance(own, int) else own | theirs
 
-        def hours(own: DayHours, theirs: DayHours) -> DayHours:
-            return joined_hours(own + theirs) if own and theirs else own or theirs
-
-        pairs = zip(*map(msgspec.structs.astuple, (self, other)), strict=True)
-        *fields, kept, lost, users, left = pairs
-        return msgspec.structs.replace(
-            Seen(*starmap(joined, fields)),
-            day_hours=hours(*kept),
-            incomplete=joined_tables(lost[0], lost[1], operator.add),
-            users=joined_tables(users[0], users[1], operator.or_),
-            complete=joined_tables(left[0], left[1], operator.add),
-        )
+        return Seen(*map(joined, self.__struct_fields__, *map(msgspec.structs.astuple, (self, other))))
 
 
 def joined_tables(own: dict[Any, T], theirs: dict[Any, T], join: Callable[[T, T], T]) -> dict[Any, T]:
@@ -523,6 +522,17 @@ def joined_tables(own: dict[Any, T], theirs: dict[Any, T], join: Callable[[T, T]
 
 
 NOTHING_SEEN = Seen()
+
+
+class IncompleteRows(NamedTuple):
+    """Those of a batch that have their key, and were not kept because of an empty cell."""
+
+    at: np.ndarray
+    """Their positions among the rows read."""
+    voids: np.ndarray
+    """What each has in the field `void`: in an add the bits of `empty_cells`, and else its `counts.marks`."""
+    stored: "Batch | None" = None
+    """In an add: their cells."""
 
 
 @dataclass(frozen=True)
@@ -552,6 +562,7 @@ class Batch:
     """In an add that may leave rows out: like `seconds`, for the rows that have a key. 0 if one has none."""
     order: np.ndarray | None = None
     """With a column of `--order`: an int64 for each row that has a key."""
+    incomplete: IncompleteRows | None = None
 
     @property
     def rows_read(self) -> int:

@@ -220,6 +220,7 @@ def _summary(exported: Exported, inputs: Inputs | None) -> Summary:
         repeats=layout.repeats,
         dropped_rows=layout.dropped,
         incomplete_rows=layout.incomplete,
+        incomplete=layout.incomplete_days,
         superseded_rows=layout.superseded,
         equal_rows=layout.equal_rows,
         exchanges=manifest.exchanges,

@@ -41,7 +41,8 @@ class StoredRows:
         self._run, self._reader, self._loss = bridge.run, WindowReader(control, window.holders), loss
         self._sources = {source.file: source for source in window.inputs.sources}
         holding = window.inputs.sources[0].holding
-        assert holding
+        assert holding and window.inputs.dataset
+        self.counts = window.inputs.dataset.counts
         self.holding, self.rows_by_day = holding, window.record.rows_by_day
         self.rows = sum(file.rows for file in self._sources)
         """Of the files, before any is left out."""

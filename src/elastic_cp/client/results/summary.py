@@ -20,6 +20,7 @@ from elastic_cp.cluster.storage import json_files
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import EPSILON, Sampling
 from elastic_cp.tensor.days.calendar import EPOCH, Time, WeekdayBounds, WeekdayHours, are_months
+from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import DARK_ROWS
 from elastic_cp.tensor.source import Filter, InputOptions, Schema
@@ -227,7 +228,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     repeats: int
     dropped_rows: int
     incomplete_rows: int | None = None
-    """Those of the period that `--drop-incomplete` took. None before format 4."""
+    """Those of the period that `--drop-incomplete` took. None if an earlier release did not count them."""
+    incomplete: Incomplete | None = None
+    """None before format 5."""
     superseded_rows: int = 0
     equal_rows: int = 0
     exchanges: float
@@ -418,7 +421,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             return self if are_named else replace(self, warm_start=origin)
         declared = dict.fromkeys(self.options.keys() & {"since", "until", "closed"})
         summary = replace(self, dates=[], slight_dates=[], partial_dates=[], day_shares=[])
-        summary = replace(summary, options=self.options | declared)
+        summary = replace(summary, incomplete=None, options=self.options | declared)
         if is_kept:
             # The mode's rows cannot be compared without the number of each weekday, which names no date.
             summary = replace(summary, weekday_counts=self.weekdays, weekday_open_parts=self.open_parts)

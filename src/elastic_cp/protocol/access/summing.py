@@ -186,9 +186,11 @@ async def _sum_window(
     request = SumBy(shares, schema, window.options, len(by), clock, loss)
     margin, _ = await control.network.call(shares[0].address, request)
     window.options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
-    margin.seen |= Seen(days=frozenset(map(day_of, window.options.closed or ())))
+    closed = frozenset(map(day_of, window.options.closed or ()))
+    margin.seen |= Seen(days=closed, skipped_days=closed)
     margin.unknown = window.options.unknown
     if stored := window.inputs.dataset:
+        margin.seen |= Seen(counts=stored.counts)
         margin.applied = options_of_result(InputOptions(), stored.options, stored.schema).where
     return margins.with_columns(margin, window.inputs.schema)
 

@@ -42,14 +42,13 @@ from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import as_said, complete_options, current, existing
-from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.source import BY_ADD, Numerals, Schema, Seen
-from elastic_cp.tensor.stored import erasures, facts, precedence, schemas, unlisting
+from elastic_cp.tensor.stored import erasures, facts, precedence, schemas, unlisting, unstored
 from elastic_cp.tensor.stored.columns import stored_form, week_of
 from elastic_cp.tensor.stored.contests import Outcome
 from elastic_cp.tensor.stored.rewriting import Plan
@@ -223,7 +222,6 @@ class Changing:
         seen = dataset.seen | Seen(numerals=unsent.seen.numerals) | _former_integers(dataset.schema, columns)
         if inputs and dataset.exists and not (notes.has_all_facts or view.spec.options.exact_labels):
             seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(files)), plan.form)
-        seen = incomplete.after_an_add(seen, unsent.seen, plan.first_day)
         seen |= Seen(users=filtered_users.for_a_dataset(unsent.seen.users))
         new = replace(
             rereading.after(
@@ -244,7 +242,9 @@ class Changing:
         )
         if self._repeats_erasures() and dataset.is_unconfirmed:  # That version is still the restore's.
             new = replace(new, restored_in=dataset.version + 1)
-        new = lists.with_dates_left_out(new, unsent.seen)
+        days = plan.first_day, max(new.rows_by_day, default=0)
+        counted = unstored.after(dataset.unstored, unsent.seen.counts, *days, has_reread=bool(plan.again))
+        new = lists.with_dates_left_out(replace(new, noted_unstored=counted), unsent.seen)
         outcome = await self._compute(lambda: Outcome.total([own.contests for own in counts]))
         if inputs:
             await self._judge(inputs, new, plan, replies)

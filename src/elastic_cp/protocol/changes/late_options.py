@@ -9,6 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges, stored_steps
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Request
@@ -20,6 +21,7 @@ from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.protocol.windows.versions import as_said, tile_files
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.empty_cells import IS_VOID, NO_VALUE, bit_of
 from elastic_cp.tensor.input.columns.cells import missing_cells
 from elastic_cp.tensor.labelling.numerals import OF_MARKER, OF_THE_VALUE
 from elastic_cp.tensor.source import INSTANT, InputOptions, Numerals
@@ -100,6 +102,7 @@ async def find_markers(session: Session, parts: Parts, request: FindMarkers) -> 
     marked = {quarters[own.name]: MarkedTimes(own, request.options) for own in schema.modes if own.time_part}
     timed = {at: own for at, own in marked.items() if own}
     instants = {own: marked_instants(own, request.options) for own in schema.key if own.time_part == INSTANT}
+    bits = {mode.name: bit_of(at) for at, mode in enumerate(schema.modes)}
     wanted = sorted({VALUE, VOID, *listed, *keyed, *timed, *(at + 1 for at in timed)})
     files = await every(parts.open(own, wanted) for own in request.files)
 
@@ -107,24 +110,30 @@ async def find_markers(session: Session, parts: Parts, request: FindMarkers) -> 
         return len(cells) > 0 and missing_cells(cells, request.options, nan_is_empty=False) is not None
 
     def verdicts(file: OpenFile, cut: Cut) -> Iterator[tuple[str, bool]]:
-        """Whether each column has a marker in the rows that count."""
-        counts = each(cut.numbers(VOID), cut.size) == 0
-        rows = np.flatnonzero(counts if cut.is_live is None else counts & cut.is_live)
+        """Whether each column has a marker in the filled cells of the rows that count."""
+        voids = each(cut.numbers(VOID), cut.size)
+        rows = np.flatnonzero((voids & IS_VOID == 0) & (cut.is_live is None or cut.is_live))
+
+        def filled(name: str) -> Array:
+            return np.asarray(rows[voids[rows] & bits[name] == 0])
+
         places = np.repeat(np.arange(len(cut.labels)), cut.lengths)
         coded = [(schema.modes[request.form.grid.slice_mode].name, cut.labels, places)]
         coded += ((columns[at].name, file.lists[at], each(cut.numbers(at), cut.size)) for at in listed)
         for name, labels, codes in coded:
-            yield name, has_marker(labels.take(np.unique(codes[rows])).to_arrow())
+            yield name, has_marker(labels.take(np.unique(codes[filled(name)])).to_arrow())
         for at, times in timed.items():
             seconds = file.lists[at].values.take(each(cut.numbers(at), cut.size)) * QUARTER_S
-            yield columns[at].name, times.are_among((seconds + cut.numbers(at + 1))[rows])
+            yield columns[at].name, times.are_among((seconds + cut.numbers(at + 1))[filled(columns[at].name)])
         for column, cells in zip(schema.key, keys_of(request.form, cut) if schema.key else (), strict=True):
             if column in instants:
                 yield column.name, bool(np.isin(as_numpy(cells)[rows], instants[column]).any())
             else:
                 yield column.name, has_marker(cells.take(as_arrow(rows)))
         if schema.value:
-            values = as_values(each(cut.numbers(VALUE), cut.size)[rows], cut.value_type)
+            values = as_values(
+                each(cut.numbers(VALUE), cut.size)[rows[voids[rows] & NO_VALUE == 0]], cut.value_type
+            )
             yield schema.value, has_marker(as_arrow(values))
 
     def look(portions: Sequence[Portion], low: int, high: int) -> None:

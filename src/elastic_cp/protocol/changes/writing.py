@@ -13,6 +13,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import progress, ranges
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.stored.rewriting import Plan
 
@@ -48,6 +49,7 @@ async def write(
     """
     epoch, folder, count = view.epoch, dataset.claim_folder, len(view.blocks)
     plan = replace(plan, stored_rows=dataset.rows, refiles=dropping.refiles(dataset, plan.form.schema))
+    plan = replace(plan, last_day=max(dataset.rows_by_day, default=plan.first_day or 0))
     replaced, kept, others = await view.cluster.host.threads.compute(
         lambda: _sorted_out(view, dataset, plan, with_erased)
     )
@@ -105,7 +107,8 @@ def _sorted_out(
     if (first_day := plan.first_day) is not None and not plan.refiles:
         if not dating.is_in_doubt(plan.form.schema):  # Otherwise their other dates must be looked at.
             files = tuple(own for own in files if own.last_day >= first_day)
-        replaced.update(own for own in files if own.first_day < first_day)
+        is_new = dataset.before is None or first_day > day_of(dataset.before)
+        replaced.update(own for own in files if own.first_day < first_day and (is_new or not own.is_undated))
     if plan.form.pieces:
         due = compaction.due(files)
         replaced.update(own for own in due if all(view.inventory.of(file.name) for file in own.named()))

@@ -22,9 +22,12 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import backup_folders
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.stored import Named, Stored
-from elastic_cp.tensor.days.calendar import date_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, date_of
+from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.source import NOTHING_SEEN, InputFile, InputOptions, Schema, Seen
+from elastic_cp.tensor.stored import unstored
 from elastic_cp.tensor.stored.erased_rows import NONE_ERASED, ErasedRows
+from elastic_cp.tensor.stored.unstored import Unstored
 
 PREFIX = "dataset:"
 ID_PREFIX = backup_folders.ID_PREFIX
@@ -80,6 +83,11 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defa
     @property
     def monday(self) -> date:
         return (first := date_of(self.first_day)) - timedelta(first.weekday())
+
+    @property
+    def is_undated(self) -> bool:
+        """Its rows have no date. Every other file is of one week."""
+        return self.last_day - self.first_day >= DAYS_A_WEEK
 
     def if_lost(self) -> str:
         """Ends a message that it cannot be read."""
@@ -183,6 +191,7 @@ class VersionRead(msgspec.Struct, frozen=True, kw_only=True):
     options: InputOptions
     seen: Seen = NOTHING_SEEN
     erased_rows: ErasedRows = NONE_ERASED
+    counts: DayCounts = DayCounts()
     epoch: int = 0
     """Of a job that pins it: the one that has chosen it."""
 
@@ -223,6 +232,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """In format 4, a long list of `--unknown`. The next add or erasure moves it to `lists`."""
     salt: bytes = b""
     rows_by_day: dict[int, int] = {}
+    noted_unstored: Unstored | None = None
+    """None until this release has changed it. Read `unstored`."""
     before: date | None = None
     """Earlier days are dropped."""
     dropped_from: int = 0
@@ -289,6 +300,16 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def rows(self) -> int:
         return sum(self.rows_by_day.values())
+
+    @property
+    def unstored(self) -> Unstored:
+        return self.noted_unstored or unstored.of_an_earlier_release(
+            self.seen, self.options, self.rows_by_day
+        )
+
+    @property
+    def counts(self) -> DayCounts:
+        return unstored.counts_of(self.unstored, self.options, self.rows_by_day)
 
     @property
     def lacking(self) -> set[int]:

@@ -15,6 +15,7 @@ from elastic_cp.protocol.core.datasets import Change, Changed, Pin, Recognized, 
 from elastic_cp.protocol.core.ports import Member, Party
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.tensor.days.calendar import Rescaling, Time, weekday_bounds
+from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.layout.grid import Grid, Sharding
 from elastic_cp.tensor.layout.needs import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
@@ -139,6 +140,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     dropped: int
     incomplete: int | None = None
     """The period's rows that `--drop-incomplete` took, here or when they were added."""
+    incomplete_days: Incomplete | None = None
     superseded: int = 0
     """Rows that a later one with their key has replaced."""
     equal_rows: int = 0

@@ -95,4 +95,7 @@ class Bundle:
     def _counting(self, read: Placed) -> tuple[Placed, Unsent]:
         batch = (placed := self._superseded.removed_from(read)).batch
         sent = len(batch.keys[0] if self._sends_keys else batch.values)
-        return placed, Unsent(batch.rows_read - sent, read.batch.rows_read - batch.rows_read, batch.seen)
+        seen = batch.seen
+        if self._sends_keys and batch.incomplete and not batch.incomplete.stored:
+            seen = seen.without(batch.incomplete.voids)  # The blocks count those that nothing supersedes.
+        return placed, Unsent(batch.rows_read - sent, read.batch.rows_read - batch.rows_read, seen)

@@ -1,7 +1,9 @@
 """The coordinator's side of loading: from a list of files to a committed layout and blocks in memory."""
 
+import functools
 import itertools
 import math
+import operator
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -24,6 +26,7 @@ from elastic_cp.protocol.load.masking import Loaded, masking
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import joined_hours
+from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.period import checked_period
 from elastic_cp.tensor.days.two_columns import with_same_dates
 from elastic_cp.tensor.input.columns.dating import require_one_period
@@ -34,7 +37,7 @@ from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.receipts import Unsent
-from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.source import Schema, Seen
 
 
 async def load(view: View, inputs: Inputs) -> None:
@@ -72,6 +75,8 @@ async def load(view: View, inputs: Inputs) -> None:
     unsent, tallies = built[0].unsent, [block.tally for block in built]
     if grid.in_hash_order:  # Each has seen only its own rows.
         unsent = sum((block.unsent for block in built), Unsent())
+    counts = functools.reduce(operator.or_, (DayCounts(tally.incomplete) for tally in tallies))
+    unsent += Unsent(seen=Seen(counts=inputs.dataset.counts if inputs.dataset else counts))
     require_one_period(inputs.schema, unsent.seen, spec.options)
     spec.options.require_matches(unsent.seen, has_entries=problem.totals.nnz > 0)
     if problem.totals.absolute == 0:
@@ -107,9 +112,10 @@ async def load(view: View, inputs: Inputs) -> None:
         sharding=sharding,
         problem=replace(problem, deviance=baseline.null - baseline.saturated),
         baseline=baseline,
-        repeats=(repeats := sum(tally.repeats for tally in tallies)),
+        repeats=sum(tally.repeats for tally in tallies),
         dropped=unsent.dropped + sum(tally.void for tally in tallies),
-        incomplete=incomplete.beside(seen, days, problem.totals.nnz + repeats, spec.options),
+        incomplete=incomplete.dropped_rows(unsent.seen),
+        incomplete_days=incomplete.of(unsent.seen),
         in_filters=filtered_users.of_many(unsent.seen.users | seen.users),
         superseded=unsent.superseded + sum(tally.superseded for tally in tallies),
         equal_rows=0 if inputs.dataset else equals.rows,
@@ -122,7 +128,7 @@ async def load(view: View, inputs: Inputs) -> None:
         alike=are_alike([block.totals for block in built], grid.bounds is None, problem),
         loaded=placement.share_a_host(view.members),
         memory=memory,
-        dataset=inputs.dataset,
+        dataset=inputs.dataset and replace(inputs.dataset, counts=DayCounts()),
     )
 
     noting = await writer.quoting([("--unknown: a note on its list", note) for note in masked.notes])

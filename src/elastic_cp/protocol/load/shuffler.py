@@ -72,7 +72,8 @@ class Shuffler:
             batches = self._reader.batches(
                 request.source, request.piece, request.schema, request.options, request.loss
             )
-            return next((survey(batch, request.schema) for batch in batches if len(batch.values)), None)
+            some = (own if len(own.values) else own.incomplete and own.incomplete.stored for own in batches)
+            return next((survey(own, request.schema) for own in some if own and len(own.values)), None)
 
         self._reader.refuse_if_hung([request.source])
         await self._check_upload(request.source)

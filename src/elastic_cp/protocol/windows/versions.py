@@ -21,7 +21,7 @@ from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
-from elastic_cp.tensor.stored import precedence, schemas
+from elastic_cp.tensor.stored import precedence, schemas, unstored
 from elastic_cp.tensor.stored.batches import count_pieces
 from elastic_cp.tensor.stored.columns import Holding
 
@@ -63,6 +63,7 @@ def window_of(
     by_week = _dated_column(schema) in (None, _dated_column(read.schema))
     options = options if by_week else replace(options, emptied=())
     # Another column may put any week's rows in the period.
+    has_period = options.since or options.until
     reads_all = not by_week or schema.rival_dates or schema.unfitted_dates
     _refuse_unloaded(dataset, options, range(first, last + 1) if by_week else None)
     sources = tuple(
@@ -78,13 +79,15 @@ def window_of(
             tiles=own,
         )
         for own in dataset.tile_files
-        if reads_all or (own.first_day <= last and first <= own.last_day)
+        if reads_all or own.is_undated or (own.first_day <= last and first <= own.last_day)
     )
-    if not sources:
+    if not sources or (has_period and all(own.is_undated for own in tile_files(sources))):
         days = sorted(dataset.rows_by_day)
         has = f"its dates are {date_of(days[0])} to {date_of(days[-1])}" if days else "it is empty"
         raise InputError(f"{PREFIX}{name}: there are no entries to fit; {has}")
-    return Inputs(sources, schema, dataset=read), options
+    is_filtered = any(own.where or own.leave_out for own in (options, read.options))
+    counts = unstored.for_job(read.counts, read.schema, schema, options, is_filtered=is_filtered)
+    return Inputs(sources, schema, dataset=replace(read, counts=counts)), options
 
 
 def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: range | None) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.tensor.bindings import PADDING_BYTES
+from elastic_cp.tensor.empty_cells import IS_VOID
 from elastic_cp.tensor.labelling.labels import offsets_of
 from elastic_cp.tensor.tiles import dealing
 from elastic_cp.tensor.tiles.dealing import ByRow, Field
@@ -84,6 +85,11 @@ class GiantCell:
         return sum(
             (np.bincount(codes.astype(np.intp), values, size) for codes, values in pairs), np.zeros(size)
         )
+
+    def marks_of_void(self) -> Iterator[Array]:
+        """As in `settle.c`."""
+        for numbers in self._numbers(self._tiles, lambda _: lambda _, field: field(VOID).astype(np.int64)):
+            yield numbers[(numbers != 0) & (numbers != IS_VOID)]
 
     def as_one_row(self, value: float) -> Tile:
         tile = next(dealing.pieces(next(iter(self._tiles)), self._at_once))

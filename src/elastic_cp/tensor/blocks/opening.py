@@ -16,11 +16,13 @@ from elastic_cp.model.paging.pool import Claim, Pool
 from elastic_cp.model.problem import Totals
 from elastic_cp.tensor.bindings import MOST_FIELDS, call, freed_with
 from elastic_cp.tensor.blocks.entries import Entries
-from elastic_cp.tensor.blocks.giant_cells import PIECE, ROW, GiantCell
+from elastic_cp.tensor.blocks.giant_cells import PIECE, ROW, VOID, GiantCell
 from elastic_cp.tensor.blocks.renumbering import index_type, renumbered
 from elastic_cp.tensor.blocks.settled import Settled
 from elastic_cp.tensor.days.calendar import DayHours
+from elastic_cp.tensor.days.counts import added, tallied
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
+from elastic_cp.tensor.empty_cells import IS_VOID
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
@@ -58,6 +60,8 @@ class Tally(msgspec.Struct, frozen=True, eq=False):
     equals: Equals
     hours: DayHours
     """Of the rows that count."""
+    incomplete: dict[int, int] = {}
+    """The void ones that an empty cell kept out, by their `counts.marks`."""
 
 
 class Opened(msgspec.Struct, frozen=True, eq=False):
@@ -91,7 +95,7 @@ class _Native(ctypes.Structure):
             for name in ("slice_ends", "indices", "values", "dated_ones", "dated_rows")
         ),
         *((name, ctypes.c_void_p) for name in ("dated_amounts", "rows_with_equals", "shares_rows")),
-        ("superseded_rows", ctypes.c_void_p),
+        *((name, ctypes.c_void_p) for name in ("superseded_rows", "marks_of_void")),
         *_integers("value_type", "count", "repeats", "equal_rows", "superseded", "void_rows"),
         *((name, ctypes.c_double) for name in ("total", "absolute", "squares", "largest")),
         ("buffers", ctypes.c_int64 * 10),
@@ -105,6 +109,7 @@ class _Opener:
     def __init__(self, form: RowFormat) -> None:
         uses = {"value": _CARRIED, **_USES[form.settling]}
         self._slice_mode = form.grid.slice_mode
+        self._incomplete: dict[int, int] = {}
         self._native = _Native(
             modes=len(form.grid.counts),
             slice_mode=self._slice_mode,
@@ -123,7 +128,14 @@ class _Opener:
             described.append((*pointers, len(tile.labels), tile.rows))
             at += slices.itemsize * len(tile.labels)
         self._native.sizes[self._slice_mode] = slice_count
+        ends = {int(end) for tile in tiles for end in tile.ranges[2 + 2 * VOID : 4 + 2 * VOID]}
+        has_marks = self._native.settling == Settling.KEEP_LAST and not ends <= {0, IS_VOID}
+        marks = np.empty(sum(tile.rows for tile in tiles), np.int64) if has_marks else None
+        self._native.marks_of_void = address(marks)
         call("open_bucket", ctypes.byref(self._native), np.array(described, np.int64), len(tiles))
+        if marks is not None:
+            count = (self._native.marks_of_void - address(marks)) // marks.itemsize
+            self._incomplete = added(self._incomplete, tallied(marks[:count]))
 
 
 class KeyOpener(_Opener):
@@ -269,6 +281,8 @@ class BlockOpener(_Opener):
             cell.tally(dated, *self._dated[1:])
         total, rows, addends = cell.summed()
         native.void_rows += cell.rows - rows
+        for marks in cell.marks_of_void() if rows < cell.rows else ():
+            self._incomplete = added(self._incomplete, tallied(marks))
         native.repeats += max(0, addends - 1)
         if rows:
             tile, tables = cell.as_one_row(total), native.sums.count
@@ -344,7 +358,7 @@ class BlockOpener(_Opener):
         equals = Equals.by_piece(native.equal_rows, self._with_equals, self._shares)
         ones, others, amounts = self._dated
         hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)
-        tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours)
+        tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours, self._incomplete)
         sums = self._sums.finish() if self._sums else None
         return Opened(block, totals, tally, self._rows, labels, margins, self.entries.claim, sums)
 

@@ -1,6 +1,11 @@
-"""Between `--since` and `--until` every date must have rows, unless `--closed` or `--unknown` names it."""
+"""The dates that a named period lacks. Each is refused, unless `--closed` or `--unknown` names it.
 
-from collections.abc import Iterable
+Between `--since` and `--until`, a date is missing if it has no rows, only the end of the night before, or
+under a tenth of the usual day's rows before any filter. Late rows in other files can give it that many.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
 from datetime import date, timedelta
 from itertools import pairwise
 
@@ -21,6 +26,7 @@ from elastic_cp.tensor.days.calendar import (
     ends_make_one_day,
     weekdays_of,
 )
+from elastic_cp.tensor.days.counts import UNDATED, day_of_mark
 from elastic_cp.tensor.source import InputOptions, Seen
 
 MOST_CLOSED = 5000
@@ -28,6 +34,8 @@ MOST_CLOSED = 5000
 MOST_NAMED = 40
 LEAST_ROWS = 50
 """Beside a date with fewer, another may lack its daytime by chance."""
+NEARLY_EMPTY = 0.1
+"""Of the usual day's rows."""
 _RANGE = ".."
 _DAY_S = 86_400
 
@@ -88,30 +96,64 @@ def missing_days(days: DayHours, options: InputOptions) -> list[int]:
     if are_months(day for day, _ in days):
         following = (absent + (date_of(days[0][0]).day > 1)).astype("datetime64[D]")
         absent = absent[following.astype("datetime64[M]") == following]
-    if options.unknown:  # A fit, which knows the labels, also requires that it names the date for each.
-        firsts, lasts = (options.unknown.rows().times - [[0], [1]]) // _DAY_S
-        return [day for day in absent.tolist() if not ((firsts <= day) & (day <= lasts)).any()]
-    return list(absent.tolist())
+    return _undeclared(absent.tolist(), options)
 
 
-def require_dates(days: DayHours, options: InputOptions, seen: Seen) -> None:
-    """`days` and `seen` are of the whole input."""
-    if not (missing := missing_days(days, options.closed_by_filters(seen))):
+def nearly_empty_days(days: DayHours, options: InputOptions, seen: Seen) -> tuple[dict[int, int], int]:
+    """Each with its rows, and the usual day's. A date that a filter leaves out as such is not judged."""
+    if not (options.since and options.until) or options.reader_edition < 6:
+        return {}, 0
+    rows = Counter({day: own.rows for day, own in days})
+    for mark, count in seen.counts.incomplete.items():
+        rows[day_of_mark(mark)] += count
+    if (unfiltered := seen.counts.unfiltered) is not None:
+        rows = Counter({day: max(count, rows[day]) for day, count in unfiltered.items()})
+    excused = {UNDATED, *map(day_of, options.closed or ()), *seen.skipped_days}
+    if days and ends_make_one_day(days):
+        excused.add(days[-1][0])
+    if not (judged := {day: rows[day] for day in sorted(rows.keys() - excused)}):
+        return {}, 0
+    counts = np.array(list(judged.values()))
+    # Most of a week's files may be missing, and one festival must not make all other days look so.
+    usual = int(np.median(counts[counts >= NEARLY_EMPTY * np.quantile(counts, 0.75, method="higher")]))
+    few = [day for day, count in judged.items() if count < NEARLY_EMPTY * usual and usual >= LEAST_ROWS]
+    return {day: judged[day] for day in _undeclared(few, options)}, usual
+
+
+def _undeclared(days: list[int], options: InputOptions) -> list[int]:
+    """A fit, which knows the labels, also requires that `--unknown` names the date for each."""
+    if not options.unknown:
+        return days
+    firsts, lasts = (options.unknown.rows().times - [[0], [1]]) // _DAY_S
+    return [day for day in days if not ((firsts <= day) & (day <= lasts)).any()]
+
+
+def require_dates(
+    days: DayHours, options: InputOptions, seen: Seen, dark: Collection[int] = (), *, is_sample: bool = False
+) -> None:
+    """`days` and `seen` are of the whole input or of a sample. Each label has an outage on `dark` days."""
+    absent = missing_days(days, options.closed_by_filters(seen))
+    few, usual = ({}, 0) if is_sample else nearly_empty_days(days, options, seen)
+    if not (missing := sorted({*absent, *few.keys() - dark})):
         return
     first = date_of(missing[0])
     more = f" and {len(missing) - 1:,} more of the dates" if len(missing) > 1 else ", which is"
     closed = np.union1d(missing, [*map(day_of, options.closed or ())]).astype(int)
-    words = _words(closed, without_last_nights(days))
-    when = "" if dict(days).keys().isdisjoint(missing) else f" from {MORNING:02}:00"
+    words = _words(closed, tuple(own for own in without_last_nights(days) if own[0] not in few))
+    advice = f"--closed {','.join(words[:MOST_NAMED])}{',...' * (len(words) > MOST_NAMED)}"
+    if missing[0] in absent:
+        has, rightly = "no rows" + f" from {MORNING:02}:00" * (missing[0] in dict(days)), "none"
+    else:
+        has, rightly = f"only {few[missing[0]]:,} of the usual {usual:,} rows", "so few"
+        advice += ", which keeps the rows. A dataset remembers that from an add"
     raise InputError(
-        f"the input has no rows{when} on {DAY_NAMES[first.weekday()]} {first}{more} between "
-        "--since and --until; add the missing files or name another period, or if there rightly are none, "
-        f"say --closed {','.join(words[:MOST_NAMED])}{',...' * (len(words) > MOST_NAMED)}"
+        f"the input has {has} on {DAY_NAMES[first.weekday()]} {first}{more} between --since and --until; "
+        f"add the missing files or name another period, or if there rightly are {rightly}, say {advice}"
     )
 
 
 def _words(closed: Array, days: DayHours) -> list[str]:
-    """As `spelled_out` reads them. A weekday stands for its dates if there are several, and none has rows."""
+    """As `spelled_out` reads them. A weekday stands for its dates if it has several, none of them served."""
     weekdays, served = weekdays_of(closed), weekdays_of(np.array([day for day, _ in days], int))
     always = np.setdiff1d(np.flatnonzero(np.bincount(weekdays) > 1), served)
     others = closed[~np.isin(weekdays, always)]

@@ -6,7 +6,8 @@ Rules:
   last hours may be cut. Nothing in the rows tells, so such a date is partial: it counts as neither 0 nor 1.
 - In less than a week no weekday comes twice. There the first dates are thin if together they are so beside
   each of the others. But Monday to Friday or Saturday is a working week, and is taken as a whole one is.
-- A date whose rows `--where` has all left out is a day too, unless it lies beyond an end that is not named.
+- A date whose rows `--where` has all left out is a day too. Beyond an end that is not named it is partial,
+  since the filter may have been meant to choose the period, as `week=11` is.
 - A last date that ends at the hour at which the first began, whole weeks later, is one day with it.
 - A closed date with a few rows is no day. Nor is one within the period that has only the end of a night.
   Their rows are *strays*.
@@ -66,7 +67,7 @@ class Period(NamedTuple):
 def checked_period(
     days: DayHours,
     options: InputOptions,
-    unknown: Iterable[int] = (),
+    unknown: Collection[int] = (),
     seen: Seen = NOTHING_SEEN,
     parts: Collection[str | None] = (),
 ) -> Period:
@@ -78,7 +79,7 @@ def checked_period(
     closed, served = options.closed or (), dict(without_last_nights(days))
     dark = set(unknown).difference(served, seen.served_days, map(day_of, closed))
     excused = replace(options, closed=(*closed, *map(date_of, dark))) if dark else options
-    require_dates(days, replace(excused, unknown=None), seen)
+    require_dates(days, replace(excused, unknown=None), seen, unknown)
     period = period_of(days, excused, seen)
     weekdays = set(map(weekday_of, served)) if {*parts} & {"weekday", "hour-of-week"} else range(DAYS_A_WEEK)
     filled = {day for day in dark if weekday_of(day) in weekdays and "date" not in parts}
@@ -92,6 +93,7 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
         return Period()
     all_days, days = days, _without_strays(days, options, seen)
     counted = tuple(sorted({*dict(days), *_chosen(days, options, seen)}))
+    emptied_ends = _open_days(options, seen).difference(counted, dict(all_days))
     options = options.closed_by_filters(seen)
     ends_have_rows = (counted[0], counted[-1]) == (days[0][0], days[-1][0])
     slight = (days[-1][0],) if ends_have_rows and ends_make_one_day(days) else ()
@@ -121,6 +123,7 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
             lacking[weekday] = cut
     common = (_in_all(own) if (own := _on(whole, [weekday])) else 0 for weekday in range(DAYS_A_WEEK))
     hours = tuple(zip(common, lacking, strict=True))
+    partial |= emptied_ends
     return Period(counted, slight, tuple(sorted(partial)), hours, strays=_strays(all_days, counted, usual))
 
 
@@ -171,10 +174,13 @@ def day_shares(days: DayHours, period: Period, dark: Iterable[int] = ()) -> tupl
 def _chosen(days: DayHours, options: InputOptions, seen: Seen) -> list[int]:
     first = day_of(options.since) if options.since else days[0][0]
     last = day_of(options.until) if options.until else days[-1][0]
-    open_days = (seen.served_days & seen.touched_days).difference(
-        seen.skipped_days, map(day_of, options.closed or ())
-    )
-    return [day for day in open_days if first <= day <= last]
+    return [day for day in _open_days(options, seen) if first <= day <= last]
+
+
+def _open_days(options: InputOptions, seen: Seen) -> frozenset[int]:
+    """Those that had rows before `--where` chose among them, and that it does not leave out as dates."""
+    closed = map(day_of, options.closed or ())
+    return (seen.served_days & seen.touched_days).difference(seen.skipped_days, closed)
 
 
 def _on(dates: dict[int, Day], weekdays: Iterable[int]) -> list[Day]:

@@ -11,9 +11,10 @@ from elastic_cp import resources
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.closed_dates import missing_days
+from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.input.inspection import Census, FileFacts, Inspection, ModeFacts
 from elastic_cp.tensor.input.reading import Piece
-from elastic_cp.tensor.source import Batch, InputOptions, Schema
+from elastic_cp.tensor.source import Batch, InputOptions, Schema, Seen
 from elastic_cp.tensor.stored.batches import ALL_HASHES
 from elastic_cp.tensor.stored.columns import Holding
 
@@ -27,6 +28,7 @@ class Stored(Protocol):
     options: InputOptions
     rows: int
     rows_by_day: dict[int, int]
+    counts: DayCounts
 
     def pieces(self, hashes: range = ALL_HASHES) -> list[Piece]: ...
 
@@ -45,7 +47,8 @@ def inspect(stored: Stored, settings: Settings, nodes: int, rows_read: int = ROW
             or missing_days(census.hours, options.closed_by_filters(census.seen))
         ):
             census = _census(stored, share := min(1.0, 8 * share), pool)
-    census.require_all()
+    census.seen |= Seen(counts=stored.counts)
+    census.require_all(is_sample=share < 1)
     counted, long = (
         _counted_rows(stored),
         stored.holding.schema.modes[stored.holding.long_mode].source.lower(),
@@ -85,11 +88,11 @@ def _census(stored: Stored, share: float, pool: Executor) -> Census:
 
 
 def _counted_rows(stored: Stored) -> int:
-    """As the dataset has counted them. 0 if the options choose among its rows by more than their dates."""
+    """As the dataset has counted them. 0 if the options leave rows out by more than their dates."""
     options, own, dated = stored.options, stored.holding.schema.dated_mode, stored.schema.dated_mode
     is_alike = options.day_starts_s == stored.holding.day_starts_s
     is_alike &= not (own and dated) or own.source.lower() == dated.source.lower()
-    if options.where or options.leave_out or options.unknown or not is_alike:
+    if options.where or options.leave_out or options.unknown or options.drop_incomplete or not is_alike:
         return 0
     first, last = day_of(options.since or date.min), day_of(options.until or date.max)
     return sum(rows for day, rows in stored.rows_by_day.items() if first <= day <= last)

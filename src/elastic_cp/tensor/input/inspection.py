@@ -152,7 +152,7 @@ def inspect(
         census.refuse_two_spellings()
         source.samples = census.samples
         source.refuse_repeats()
-    census.require_all()
+    census.require_all(is_sample=not census.complete(files))
     facts, complete = tuple(map(census.file_facts, files)), census.complete(files)
     modes = census.modes(sum(file.rows for file in facts), complete=complete)
     found = census.report(modes, facts, Settings(rank=rank, loss=loss), nodes, complete=complete)
@@ -280,12 +280,14 @@ class Census:
         lows, highs = zip(self._value_range, other._value_range, strict=True)
         self._value_range = min(lows), max(highs)
 
-    def require_all(self) -> None:
+    def require_all(self, *, is_sample: bool) -> None:
         """Refuses the input for a label, a date or entries that it lacks."""
         require_one_period(self._schema, self.seen, self._options)
         self._options.require_lists_used(self.seen)
         self._options.require_matches(self.seen, has_entries=self.rows > 0)
-        require_dates(joined_hours(self.hours + self._hours_met), self._options, self.seen)
+        require_dates(
+            joined_hours(self.hours + self._hours_met), self._options, self.seen, is_sample=is_sample
+        )
         if not self.rows:
             raise InputError("the input has no entries")
 

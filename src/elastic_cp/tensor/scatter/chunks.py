@@ -1,5 +1,6 @@
 """Cuts batches into chunks, one for each block that gets rows."""
 
+import dataclasses
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeAlias
@@ -13,6 +14,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, plain_text, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.days.hours import in_quarters
+from elastic_cp.tensor.empty_cells import IS_VOID
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.ids import integer_ids, listed, text_ids
@@ -35,8 +37,8 @@ class _Rows(NamedTuple):
     batch: Batch
     piece: Array | int = 0
     row: Array | int = 0
-    is_void: bool = False
-    """They were left out, and are sent only to supersede others."""
+    void: Array | int = 0
+    """Not 0 for rows that were not kept. `IncompleteRows` has the numbers other than `IS_VOID`."""
 
 
 def split(
@@ -66,19 +68,30 @@ def split(
 
 
 def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:
-    batch = placed.batch
+    batch, incomplete = placed.batch, placed.batch.incomplete
     if not form.has_keys:
-        files = _at(placed.file, batch.kept_at) if form.settling == Settling.COUNT_EQUALS else 0
-        yield _Rows(batch, files)
+        files = placed.file if form.settling == Settling.COUNT_EQUALS else 0
+        yield _Rows(batch, _at(files, batch.kept_at))
+        if incomplete and incomplete.stored:
+            yield _Rows(incomplete.stored, _at(files, incomplete.at), void=incomplete.voids)
         return
     rows, keys, order = placed.rows(), batch.keys, batch.order
     if batch.kept_at is not None and len(keys[0]) > len(batch.values):
         keyed_at = np.arange(batch.rows_read) if batch.keyed_at is None else batch.keyed_at
-        is_kept = np.zeros(batch.rows_read, np.bool_)
-        is_kept[batch.kept_at] = True
-        is_kept = is_kept[keyed_at]
-        void, at = _void(batch, ~is_kept, form), keyed_at[~is_kept]
-        yield _Rows(void, _at(placed.piece, at), rows[at], is_void=True)
+        voids = np.full(batch.rows_read, IS_VOID, np.int32)
+        voids[batch.kept_at] = 0
+        is_kept = voids[keyed_at] == 0
+        if incomplete and incomplete.stored:
+            places = keyed_at.searchsorted(incomplete.at)
+            own = [key.take(as_arrow(places)) for key in keys]
+            stored = dataclasses.replace(
+                incomplete.stored, keys=own, order=None if order is None else order[places]
+            )
+            yield _Rows(stored, _at(placed.piece, incomplete.at), rows[incomplete.at], incomplete.voids)
+        if incomplete:
+            voids[incomplete.at] = 0 if incomplete.stored else incomplete.voids
+        at = keyed_at[is_void := voids[keyed_at] != 0]
+        yield _Rows(_void(batch, is_void, form), _at(placed.piece, at), rows[at], voids[at])
         keys = [key.filter(as_arrow(is_kept)) for key in keys]
         order = None if order is None else order[is_kept]
     kept = Batch(batch.labels, batch.values, seconds=batch.seconds, order=order, keys=keys)
@@ -195,7 +208,7 @@ def _body(rows: _Rows, form: RowFormat) -> Iterator[Column]:
     """In the order of `RowFormat.body`."""
     batch = rows.batch
     yield Column(batch.values.astype(VALUE_TYPES[value_bytes([batch.values])], copy=False))
-    yield from map(Column, (int(rows.is_void), rows.piece, rows.row))
+    yield from map(Column, (rows.void, rows.piece, rows.row))
     for field in form.body:
         if field.mode is not None and field.role == "label":
             yield _label_column(batch.labels[field.mode], field, form)

@@ -14,7 +14,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.input.reading import Joined
 from elastic_cp.tensor.labelling.labels import offsets_of
-from elastic_cp.tensor.source import Batch
+from elastic_cp.tensor.source import Batch, IncompleteRows
 
 
 class Placed(NamedTuple):
@@ -31,14 +31,19 @@ class Placed(NamedTuple):
         return np.arange(self.row, self.row + self.batch.rows_read) if isinstance(self.row, int) else self.row
 
     def only(self, wanted: Array) -> "Placed":
-        """As if the other rows had not been read."""
+        """As if the other rows had not been read. An add, whose blocks settle the keys, has no use for it."""
         batch, renumbered = self.batch, np.cumsum(wanted) - 1
         kept, keyed = (wanted if at is None else wanted[at] for at in (batch.kept_at, batch.keyed_at))
-        values = batch.values[kept]
+        values, seen = batch.values[kept], batch.seen
+        if incomplete := batch.incomplete:
+            seen = seen.without(incomplete.voids[~(stays := wanted[incomplete.at])])
+            incomplete = IncompleteRows(renumbered[incomplete.at[stays]], incomplete.voids[stays])
         batch = dataclasses.replace(
             batch,
             labels=[labels.filter(as_arrow(kept)) for labels in batch.labels],
             values=values,
+            seen=seen,
+            incomplete=incomplete,
             dropped=int(np.count_nonzero(wanted)) - len(values),
             kept_at=None if batch.kept_at is None else renumbered[batch.kept_at[kept]],
             seconds={name: seconds[kept] for name, seconds in batch.seconds.items()},

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
@@ -102,6 +103,7 @@ class Coded:
         self._numbers: dict[int, Array] = {}
         self.seen = replace(window.seen, dark_rows=window.seen.dark_rows - dark_before)
         self._dropped = window.dropped - before
+        window.seen = replace(window.seen, counts=DayCounts())
         self.values = (
             as_values(self._column(VALUE), cuts[0].value_type)
             if question.schema.value

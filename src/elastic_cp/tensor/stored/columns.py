@@ -8,6 +8,7 @@ import numpy as np
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import PADDING_BYTES, call
+from elastic_cp.tensor.empty_cells import bit_of
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.row_format import NO_TEXTS, Coding, RowFormat
@@ -17,7 +18,7 @@ Numbers: TypeAlias = Array | int
 """int64, one for each row; or one for all."""
 
 VALUE, VOID, FILE = range(3)
-"""The first columns. A void row was left out, and only supersedes others."""
+"""The first columns. `empty_cells` has the bits of the second, which is 0 for a complete row that counts."""
 QUARTERS_A_DAY = 96
 _ROW_FIELD = 3
 _MOST_PACKED_BITS = 56
@@ -76,6 +77,11 @@ def columns_of(form: RowFormat) -> tuple[Column, ...]:
 def fields_of(form: RowFormat) -> list[int]:
     """The field of the body that each column comes from, and last the one that numbers a piece's rows."""
     return [*range(_ROW_FIELD), *range(_ROW_FIELD + 1, len(form.body)), _ROW_FIELD]
+
+
+def undated_bit(schema: Schema) -> int:
+    """In the column `VOID`: the row has no date."""
+    return bit_of(schema.modes.index(schema.dated_mode)) if schema.dated_mode else 0
 
 
 def range_of(numbers: Numbers) -> tuple[int, int]:

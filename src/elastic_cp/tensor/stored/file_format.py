@@ -22,8 +22,8 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored.columns import Column
 
-FORMAT = 2
-"""Format 1 has the long keys in a list, as if they were labels."""
+FORMAT = 3
+"""Format 2 has no incomplete rows. Format 1 also has the long keys in a list, as if they were labels."""
 HEADS = -1
 """The sections of the columns have their numbers."""
 
@@ -58,8 +58,8 @@ class Index(msgspec.Struct, frozen=True, dict=True):
 
     @staticmethod
     def decode(data: Array) -> "Index":
-        if (number := msgspec.msgpack.decode(data.data, type=_Numbered).format) not in (1, FORMAT):
-            raise ElasticError(f"a dataset's file has format {number}; this release reads 1 and {FORMAT}")
+        if not 1 <= (number := msgspec.msgpack.decode(data.data, type=_Numbered).format) <= FORMAT:
+            raise ElasticError(f"a dataset's file has format {number}; this release reads 1 to {FORMAT}")
         return msgspec.msgpack.decode(data.data, type=Index)
 
     @property

@@ -11,6 +11,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.empty_cells import IS_VOID, SPAN
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored import erasures
@@ -22,6 +23,7 @@ from elastic_cp.tensor.stored.columns import (
     as_values,
     columns_of,
     each,
+    undated_bit,
     week_of,
 )
 from elastic_cp.tensor.stored.keys import keys_of_rows
@@ -83,13 +85,14 @@ class Hasher:
         self._columns = columns_of(form)
 
     def cells(self, rows: Rows) -> dict[int, Array]:
-        """By column, the numbers in which rows of one key can differ. A void row's time may be a stand-in."""
-        found, has_time = {}, rows.columns[VOID] == 0
+        """By column, the numbers in which rows of one key can differ. What stands in for a time is none."""
+        found, voids = {}, each(rows.columns[VOID], rows.size)
         for at, column in enumerate(self._columns):
             if at != FILE and column.role != "key":
-                found[at] = each(rows.columns[at], rows.size)
-                if column.role in ("quarter", "second") and not np.all(has_time):
-                    found[at] = np.where(has_time, found[at], -1)
+                found[at] = voids % SPAN if at == VOID else each(rows.columns[at], rows.size)
+                if column.role in ("quarter", "second") and voids.any():
+                    no_time = IS_VOID | undated_bit(self._form.schema) * (at == self._dated)
+                    found[at] = np.where(voids & no_time, -1, found[at])
         return found
 
     def hashes(self, rows: Rows) -> Array:

@@ -12,11 +12,12 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.empty_cells import bit_of
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.source import Schema
-from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, at, each, looked_up
+from elastic_cp.tensor.stored.columns import FILE, VOID, Column, Numbers, at, each, looked_up, undated_bit
 from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile
 from elastic_cp.tensor.stored.rows import Rows
 
@@ -66,6 +67,9 @@ class Matcher:
         """Without dates: by each new file's first piece, the rows that were held against the stored ones."""
         coarse = {mode.name for mode in schema.modes if mode.by_minute}
         self._seconds = [at for at, own in enumerate(columns) if own.role == "second" and own.name in coarse]
+        short = {own.name for own in columns if own.role in ("label", "quarter")}
+        long = (bit_of(at) for at, mode in enumerate(schema.modes) if mode.name not in short)
+        self._vague = sum(long) | undated_bit(schema)
         self._is_sample = ranks is None and not schema.dated_mode
         self._columns, self._file_of_piece, self._ranks = columns, file_of_piece, ranks
         self._with_equals = np.zeros(len(file_of_piece), np.int64)
@@ -104,6 +108,7 @@ class Matcher:
 
     def settled(self, new: Rows) -> Rows:
         """Takes numbered rows, which may be tallied."""
+        given, new = new, self._comparable(new)
         pieces, copies = new.columns[ORIGIN] >> _ROW_BITS, self._copies(new)
         folded = np.flatnonzero(copies > 1)
         surplus = each(at(copies, folded), len(folded)) - 1
@@ -119,10 +124,15 @@ class Matcher:
         np.add.at(self._with_equals, np.concatenate([own, once]), 1)
         np.add.at(self._with_equals, many, surplus)
         self._shares[own[own != theirs]] = self._shares[theirs[own != theirs]] = True
-        return new
+        return given
+
+    def _comparable(self, rows: Rows) -> Rows:
+        """Without a key, rows that lack their card or their date are often equal by chance."""
+        return rows if self._ranks is not None else rows.only(rows.columns[VOID] & self._vague == 0)
 
     def candidates(self, new: Rows, files: Sequence[OpenFile]) -> Rows:
         """The rows that may have a stored row's key. Where keys rise with time, those are few."""
+        new = self._comparable(new)
         has_enough = self._is_sample and self.sampled.total() >= UNDATED_ROWS
         return new.only(not has_enough and self._are_in_range(new, files, slice(None)))
 

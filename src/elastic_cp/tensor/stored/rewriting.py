@@ -1,6 +1,7 @@
 """Makes the new files of one range of hashes: from an add's rows, and from the files that a change replaces.
 
 Each file has rows of one week, from Monday on, so that a window reads and a drop deletes whole files.
+Rows without a date are filed under the first week of 1970, and are dropped with the last day of their add.
 """
 
 import contextlib
@@ -17,6 +18,8 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Pool, SpillError, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.days.calendar import date_of
+from elastic_cp.tensor.days.counts import UNDATED
+from elastic_cp.tensor.empty_cells import IS_VOID, SPAN
 from elastic_cp.tensor.input.columns import dating
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
@@ -32,6 +35,7 @@ from elastic_cp.tensor.stored.columns import (
     each,
     fields_of,
     looked_up,
+    undated_bit,
     week_of,
 )
 from elastic_cp.tensor.stored.contests import Contest, Outcome
@@ -85,6 +89,8 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     stored_rows: int = 0
     reverts: bool | None = None
     """What the user has said: whether the feed takes corrections back."""
+    last_day: int = 0
+    """The dataset's, before the change."""
 
     @property
     def long_column(self) -> Column:
@@ -195,11 +201,15 @@ class Rewriter:
                 self._lists[index], (_, *codes) = common_codes([own, *stored])
                 for tables, table in zip(self._codes, codes, strict=True):
                     tables[index] = table.astype(np.int64)
+        self._no_date = undated_bit(plan.form.schema)
+        self._last_time, self._span = self._times_of_the_add(new)
         self._days = (
             self._lists[self._dated].values // QUARTERS_A_DAY if self._dated else np.zeros(1, np.int64)
         )
-        self._weeks, by_code = np.unique(week_of(self._days), return_inverse=True)
-        self._week_by_code = by_code.astype(np.min_scalar_type(len(self._weeks)))
+        self._weeks, places = np.unique(week_of(np.append(self._days, UNDATED)), return_inverse=True)
+        self._week_by_code = places.astype(np.min_scalar_type(len(self._weeks)))
+        """The last is for the rows without a date."""
+        self._has_one_week = len(np.unique(places[:-1])) == 1
         self._contest: Contest | None = None
         if plan.ranks is not None:
             hasher = Hasher(plan.form, self._lists, self._dated, plan.salt)
@@ -344,16 +354,40 @@ class Rewriter:
         written, low = self._writers.pop(week).finish(), self._begun[week]
         days = written.lists[self._dated].values // QUARTERS_A_DAY if self._dated else self._days
         self._weeks_of_files.update((file, week) for file in written.files)
-        return Ended(written, low, high, int(days.min()), int(days.max()))
+        first_day = int(days.min(initial=UNDATED) if week == week_of(UNDATED) else days.min())
+        return Ended(written, low, high, first_day, int(days.max()))
+
+    def _times_of_the_add(self, new: NewRows | None) -> tuple[int, int]:
+        """The code of the last, and the days that they span. Without any, the dataset's last day serves."""
+        if not self._dated:
+            return 0, 0
+        listed = self._lists[self._dated]
+        quarters = listed.values[: len(new.labels_of(self._fields[self._dated])) if new else None]
+        if not len(codes := np.flatnonzero(quarters)):
+            last = Labels(np.array([self._plan.last_day * QUARTERS_A_DAY]))
+            self._lists[self._dated], (_, codes) = common_codes([listed, last])
+            return int(codes[0]), 0
+        return int(codes[quarters[codes].argmax()]), int(np.ptp(quarters[codes] // QUARTERS_A_DAY)) + 1
+
+    def _weeks_of(self, rows: Rows) -> Numbers:
+        """Their places among the weeks."""
+        codes = rows.columns[self._dated] if self._dated and not self._has_one_week else 0
+        if np.any(is_undated := rows.columns[VOID] & self._no_date):
+            codes = np.where(each(is_undated, rows.size), len(self._days), codes)
+        return looked_up(self._week_by_code, codes)
 
     def _with_dates(self, rows: Rows) -> Rows:
-        """A void row without a time takes the add's middle one, so that it is dropped with the rest."""
+        """A row without a time takes the add's last one, so that it is dropped with the rest."""
         if not (self._dated and np.any(rows.columns[VOID])):
             return rows
-        middle, columns = np.argsort(self._days)[len(self._days) // 2], list(rows.columns)
+        columns = list(rows.columns)
         codes = each(columns[self._dated], rows.size)
-        is_timeless = (self._lists[self._dated].values == 0)[codes] & (columns[VOID] != 0)
-        columns[self._dated] = np.where(is_timeless, middle, codes)
+        is_timeless = (self._lists[self._dated].values == 0)[codes] & (
+            columns[VOID] & (IS_VOID | self._no_date) != 0
+        )
+        columns[self._dated] = np.where(is_timeless, self._last_time, codes)
+        is_undated = is_timeless & (columns[VOID] & IS_VOID == 0)
+        columns[VOID] = np.where(is_undated, columns[VOID] % SPAN + SPAN * self._span, columns[VOID])
         return rows._replace(columns=columns)
 
     def _still_wanted(self, rows: Rows) -> Rows:
@@ -366,8 +400,8 @@ class Rewriter:
         is_wanted = np.ones((max(files.max(), *self._plan.again) + 1, len(self._weeks)), np.bool_)
         for file, weeks in self._plan.again.items():
             is_wanted[file] = [week in weeks for week in self._weeks.tolist()]
-        own_weeks = self._week_by_code[rows.columns[self._dated] if self._dated else 0]
-        is_void = rows.columns[VOID] != 0  # It may have lain in any week.
+        own_weeks = self._weeks_of(rows)
+        is_void = rows.columns[VOID] & IS_VOID != 0  # It may have lain in any week.
         return np.asarray(is_wanted[files, own_weeks] | is_void)
 
     def _settled(self, new: Rows) -> Rows:
@@ -580,7 +614,7 @@ class Rewriter:
 
     def _refuse_doubtful_drop(self, rows: Rows, is_kept: Array | int, first_day: int) -> None:
         for column in self._plan.rival_dates:
-            dropped = rows.only(np.logical_not(np.logical_or(is_kept, rows.columns[VOID])))
+            dropped = rows.only(np.logical_not(np.logical_or(is_kept, rows.columns[VOID] & IS_VOID)))
             is_late = self._lists[column].values // QUARTERS_A_DAY >= first_day
             if dropped.size and np.any(looked_up(is_late, dropped.columns[column])):
                 own, rival = (self._columns[at].name for at in (self._dated or column, column))
@@ -597,8 +631,8 @@ class Rewriter:
         return is_erased
 
     def _count(self, rows: Rows, sign: int) -> int:
-        """Books rows to their days, and returns their number. Void ones do not count."""
-        counted = rows.only(np.logical_not(rows.columns[VOID]))
+        """Books rows to their days, and returns their number. Void and undated ones do not count."""
+        counted = rows.only(np.logical_not(rows.columns[VOID] & (IS_VOID | self._no_date)))
         codes = each(counted.columns[self._dated] if self._dated else 0, counted.size)
         call("stored_tally", codes, counted.size, sign, self._gains)
         return counted.size
@@ -612,11 +646,7 @@ class Rewriter:
             return
         if self._plan.ranks is not None:
             self._note_files(rows)
-        own = (
-            looked_up(self._week_by_code, rows.columns[self._dated])
-            if self._dated and len(self._weeks) > 1
-            else 0
-        )
+        own = self._weeks_of(rows)
         for index, part in [(own, rows)] if isinstance(own, int) else rows.split(own):
             if (week := int(self._weeks[index])) not in self._writers:
                 self._writers[week] = FileWriter(

@@ -6,9 +6,10 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.empty_cells import IS_VOID
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.row_format import Coding
-from elastic_cp.tensor.stored.columns import QUARTERS_A_DAY, VOID, Column, columns_of, each
+from elastic_cp.tensor.stored.columns import QUARTERS_A_DAY, VOID, Column, columns_of, each, undated_bit
 from elastic_cp.tensor.stored.erasures import Erased
 from elastic_cp.tensor.stored.reading import NO_ROWS, Cut, OpenFile
 from elastic_cp.tensor.stored.rewriting import Plan
@@ -48,7 +49,9 @@ def strike(
             is_struck |= is_erased[cut.numbers(at)]
         rows = np.flatnonzero(is_struck if cut.is_live is None else is_struck & cut.is_live)
         found.append(cut.first_row + rows)
-        counted = rows[each(cut.numbers(VOID), cut.size)[rows] == 0]
+        counted = rows[
+            each(cut.numbers(VOID), cut.size)[rows] & (IS_VOID | undated_bit(plan.form.schema)) == 0
+        ]
         days = np.zeros(len(counted), np.int64)
         if dated:
             days = file.lists[dated].values[each(cut.numbers(dated), cut.size)[counted]] // QUARTERS_A_DAY

@@ -1,6 +1,6 @@
 """A sum over the hashes of rows, which is the same for a file's batches and for the tiles made of them.
 
-A row that was left out and only supersedes others counts with its key alone.
+A row that was left out and only supersedes others counts with its key alone, as does an incomplete one.
 A row that is dropped or erased also supersedes others, so it counts unless its key has an erased label.
 """
 
@@ -149,6 +149,8 @@ def of_cut(form: RowFormat, file: OpenFile, cut: Cut) -> tuple[Hashed, Array]:
     rows = _hashes([*cells, *keys], as_values(numbers(VALUE), cut.value_type))
     of_keys, live = _hashes(keys) if keys else rows, slice(None) if cut.is_live is None else cut.is_live
     rows = np.where(numbers(VOID), of_keys, rows)
+    if not keys:
+        live = (numbers(VOID) == 0) & (cut.is_live is None or cut.is_live)
     return Hashed(rows[live], of_keys[live]), numbers(FILE)[live]
 
 

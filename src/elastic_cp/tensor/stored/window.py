@@ -3,6 +3,7 @@
 import functools
 import operator
 from collections.abc import Sequence
+from datetime import date
 
 import msgspec
 import numpy as np
@@ -14,9 +15,11 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
-from elastic_cp.tensor.days import two_columns
+from elastic_cp.tensor.days import counts, two_columns
 from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.empty_cells import IS_VOID, NO_VALUE, SPAN, bit_of
 from elastic_cp.tensor.input.columns import dating, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
@@ -33,6 +36,7 @@ from elastic_cp.tensor.stored.columns import (
     columns_of,
     each,
     stored_form,
+    undated_bit,
 )
 from elastic_cp.tensor.stored.reading import Cut, OpenFile, common_codes
 from elastic_cp.tensor.tiles.tile import Tile
@@ -122,6 +126,31 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         dated = self.dated
         return (quarters, quarters + 1) if dated and (quarters := self.column_of(dated)) else ()
 
+    @functools.cached_property
+    def needed(self) -> int:
+        """The bits of the cells without which a row is dropped."""
+        modes = (*self.schema.modes, *(own for own in self.schema.filters if own.time_part))
+        if self.dated and (self.options.since or self.options.until or self.dark_clock):
+            modes = (*modes, self.dated)
+        return sum({self.bit_of(self.column_of(mode)) for mode in modes}) + NO_VALUE * bool(self.schema.value)
+
+    @functools.cached_property
+    def filtered(self) -> int:
+        """The bits of those without which it fails a filter."""
+        pairs = zip(self.schema.filters, self.options.where, strict=True)
+        return sum({self.bit_of(self.column_of(mode)) for mode, own in pairs if own.keeps})
+
+    @property
+    def column_of_days(self) -> int | None:
+        """As in files, rows have days only if the job has asked for a column of dates."""
+        has_days = self.schema.dated_mode or self.options.since or self.options.until or self.other_times
+        return self.column_of(self.dated) if self.dated and has_days else None
+
+    def bit_of(self, column: int | None) -> int:
+        """It says that a row's cell is empty. The columns are as `column_of` gives them."""
+        names = [mode.name for mode in self.stored.modes]
+        return bit_of(self.dataset.long_mode if column is None else names.index(self.columns[column].name))
+
     def column_of(self, mode: Mode) -> int | None:
         """That of its labels or quarters. None for the long column."""
         coded = ((at, own) for at, own in enumerate(self.columns) if own.role in ("label", "quarter"))
@@ -135,7 +164,7 @@ class Window:
         self.seen, self.kept, self.dropped = Seen(), 0, 0
         self.lists: dict[int, Labels] = {}
         """By column. Quarters are on the job's calendar."""
-        self.question = question
+        self.question, self._files = question, files
         self.codes: list[dict[int, Array]] = [{} for _ in files]
         """By file and column: for each of the file's own codes the common one, or LEFT_OUT."""
         self._seconds: list[dict[int, Array]] = [{} for _ in files]
@@ -205,15 +234,20 @@ class Window:
         ):
             return None, cut.size
         is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
+        voids = cut.numbers(VOID)
         if has_void:
-            is_kept &= each(cut.numbers(VOID), cut.size) == 0
+            is_kept &= voids & IS_VOID == 0
         live = int(np.count_nonzero(is_kept))
         if None in question.sifted:
-            is_kept &= np.repeat(
-                self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels), cut.lengths
-            )
+            is_wanted = self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels)
+            is_kept &= np.repeat(is_wanted, cut.lengths) | (voids & question.bit_of(None) != 0)
+        if has_void and len(
+            lacking := np.flatnonzero(is_kept & (voids & (question.needed | question.filtered) != 0))
+        ):
+            self._count_incomplete(file, cut, lacking)
+            is_kept[lacking] = False
         seconds = {at: own.take(each(cut.numbers(at), cut.size)) for at, own in self._seconds[file].items()}
-        self._compare_periods(seconds, is_kept)
+        self._compare_periods(seconds, is_kept & (voids & sum(map(question.bit_of, seconds)) == 0))
         if self._darkness:
             dark = self._dark(file, cut)
             self.seen |= Seen(dark_rows=int(np.count_nonzero(is_kept[dark])))
@@ -222,10 +256,39 @@ class Window:
             rows = np.flatnonzero(is_kept)
             for at in self._sifting[file]:
                 rows = rows[self.codes[file][at].take(each(cut.numbers(at), cut.size)[rows]) != LEFT_OUT]
-            self.seen |= two_columns.dates_seen(
-                question.schema, [seconds[at][rows] for at in question.other_times]
+            own, *others = (seconds[at][rows] for at in question.other_times)
+            is_empty = each(voids, cut.size)[rows] & question.bit_of(question.other_times[0]) != 0
+            self.seen |= (
+                two_columns.dates_seen_with_gaps(question.schema, own[~is_empty], is_empty, others)
+                if is_empty.any()
+                else two_columns.dates_seen(question.schema, [own, *others])
             )
         return is_kept, live
+
+    def _count_incomplete(self, file: int, cut: Cut, rows: Array) -> None:
+        """Those of these rows that no filled cell leaves out."""
+        question, codes = self.question, self.codes[file]
+        voids = each(cut.numbers(VOID, rows), len(rows))
+        for at in self._sifting[file]:
+            is_wanted = codes[at].take(each(cut.numbers(at, rows), len(rows))) != LEFT_OUT
+            is_wanted |= voids & question.bit_of(at) != 0
+            rows, voids = rows[is_wanted], voids[is_wanted]
+        days, is_due = np.full(len(rows), counts.UNDATED), np.ones(len(rows), np.bool_)
+        if dated := question.column_of_days:
+            own, is_dated = each(cut.numbers(dated, rows), len(rows)), voids & question.bit_of(dated) == 0
+            days[is_dated] = self.lists[dated].values[codes[dated][own[is_dated]]] * QUARTER_S // DAY_S
+            if question.bit_of(dated) == undated_bit(question.stored):
+                last_days = self._files[file].lists[dated].values[own] * QUARTER_S // DAY_S
+                is_due = is_dated | self._reach_the_period(last_days, voids // SPAN)
+        marks = counts.marks(days, voids & question.needed != 0)
+        self.seen |= Seen(counts=DayCounts(counts.tallied(marks[is_due])))
+
+    def _reach_the_period(self, last_days: Array, spans: Array) -> Array:
+        """Of the adds of some rows without a date. An add that had no date spans 0 days, and reaches any."""
+        options = self.question.options
+        margin = options.day_starts_s != self.question.dataset.day_starts_s
+        first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
+        return np.asarray((spans == 0) | ((first <= last_days) & (last_days - spans < last)))
 
     def _compare_periods(self, seconds: dict[int, Array], is_kept: Array) -> None:
         question, options = self.question, self.question.options
@@ -278,7 +341,8 @@ class Window:
         riders = self.question.stored.modes[self.question.dataset.long_mode].source
         for own, column, table in self._counted[file]:
             places = table.take(each(cut.numbers(column), cut.size), mode="clip")
-            is_live = (each(cut.numbers(VOID), cut.size) == 0) & (
+            unusable = IS_VOID | self.question.bit_of(None) | self.question.bit_of(column)
+            is_live = (each(cut.numbers(VOID), cut.size) & unusable == 0) & (
                 True if cut.is_live is None else cut.is_live
             )
             if len(rows := filtered_users.some_of(is_live & (places >= 0))):
@@ -327,7 +391,13 @@ class Window:
         question, options = self.question, self.question.options
         mode = replace(next(own for own in question.stored.modes if own.name == name), clock_column=None)
         cells = as_arrow(labels.values * QUARTER_S) if mode.time_part else labels.to_arrow()
-        is_kept, seen = selection.kept(mode, cells, question.schema, options)
+        if labels.text is None or (is_label := np.diff(labels.values) > 0).all():
+            is_kept, seen = selection.kept(mode, cells, question.schema, options)
+        else:  # No list has the reserved text, whatever its hash.
+            is_kept = ~is_label
+            is_kept[is_label], seen = selection.kept(
+                mode, cells.filter(as_arrow(is_label)), question.schema, options
+            )
         dated = question.dated
         blocks_cannot_tell = options.where or (
             options.since and options.until and not question.schema.dated_mode

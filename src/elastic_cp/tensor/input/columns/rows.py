@@ -2,9 +2,11 @@
 
 import copy
 import dataclasses
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import Any
+from functools import partial
+from typing import Any, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -12,13 +14,16 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, is_text
-from elastic_cp.tensor.days import incomplete, two_columns
+from elastic_cp.tensor import empty_cells
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_bytes, is_text
+from elastic_cp.tensor.days import counts, two_columns
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
+from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns import cells, dating, order, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
+    HOUR_S,
     are_few_with_seconds,
     are_moved_midnights,
     local_seconds,
@@ -42,8 +47,22 @@ from elastic_cp.tensor.labelling.spellings import (
 )
 from elastic_cp.tensor.labelling.styles import of_precision, of_repeated_quarter
 from elastic_cp.tensor.layout.survey import encode_column
-from elastic_cp.tensor.source import INSTANT, Batch, Filter, InputOptions, Mode, Numerals, Schema, Seen
+from elastic_cp.tensor.source import (
+    INSTANT,
+    Batch,
+    Filter,
+    IncompleteRows,
+    InputOptions,
+    Mode,
+    Numerals,
+    Schema,
+    Seen,
+)
 
+T = TypeVar("T")
+
+_MOST_FLAWS = 100
+"""So many kinds of flawed cells in a column of a batch's incomplete rows can be stored as empty."""
 _TRIAL_TIMES = 100
 """If none of so many cells across a batch is a time, the rest are not tried, since that is slow."""
 FirstBad = Callable[[np.ndarray], tuple[int, str] | None]
@@ -71,6 +90,8 @@ def batches(
     # A row of another day may correct one of these.
     may_skip = (options.since or options.until) and not (schema.key or schema.rival_dates or unfitted)
     dated = schema.dated_mode if may_skip else None
+    if dated and options.drop_incomplete and table.may_have_nulls(piece, own[dated.source]):
+        dated = None  # Such a row counts in any period.
     if dated and (rows := table.rows_if_outside(piece, own[dated.source], options.since, options.until)):
         yield Batch(_no_labels(schema.modes), np.empty(0), rows, np.empty(0, np.intp))
         return
@@ -113,6 +134,12 @@ def _no_labels(modes: Sequence[Mode]) -> list[pa.Array]:
     return [pa.nulls(0, pa.int64() if mode.kind == "integer" else pa.string()) for mode in modes]
 
 
+def _reading_of(mode: Mode) -> object:
+    """What decides how a column of times is parsed."""
+    part = mode.time_part
+    return mode.sources, mode.date_order, mode.whole_days, part in CLOCK_PARTS, part in PARTS_OF_A_DAY
+
+
 class _Labels(Sequence[pa.Array]):
     """A batch's. Those of a time wait as seconds and a part until they are used, which a load never does."""
 
@@ -146,9 +173,13 @@ class _Rows:
         self._markers: set[str] = set()
         """In an add: those for which rows were dropped."""
         self._dated: Mode | None = None
-        self._incomplete = Seen()
+        self._hours: np.ndarray | None = None
+        """Those with rows before the filters, if they were counted and each row has one."""
+        self._lacking: list[np.ndarray] = []
+        """The positions of the rows that an empty cell has kept out."""
         self._flawed: np.ndarray | None = None
         """After an error, the rows that have that flaw, if they are known."""
+        self._flawed_row: int | None = None
         self.unfitted: dict[str, pa.Array] = {}
         """The schema's `unfitted_dates`, with all the rows that were read."""
 
@@ -156,12 +187,13 @@ class _Rows:
         self._tidy([*schema.modes, *schema.key])
         options, rows_read = self._options, self._count
         self._dated = schema.dated_mode or schema.dating_column
+        whole = self._with(self._columns)
         self._drop_incomplete([mode.source for mode in schema.key], None)
+        seen = whole._without_keys(self._lacking.pop()) if self._lacking else Seen()
         keys, keyed_at = (
             list(map(self._labels, schema.key)) if self._count else _no_labels(schema.key),
             self._kept,
         )
-        seen = Seen()
         for column in schema.key if self._count else ():
             seen |= self._signs(column, of_key(column))
         has_void = options.keeps_times and options.may_drop_rows and schema.key and self._count
@@ -175,10 +207,9 @@ class _Rows:
                     seen |= self._beside(dated, other)
                 self._keep(self._within_period(dated, schema))
                 seen |= self._days_seen(dated, schema) if schema.dating_column else Seen()
+        seen |= self._before_filters()
         seen |= self._filter(schema) if schema.filters and self._count else Seen()
         self._drop_incomplete(self._columns.keys() - {dating.may_be_empty(schema, options)}, schema.value)
-        if options.drop_incomplete and self._count and schema.modes:
-            self._incomplete |= Seen(complete=incomplete.by_day(self._days()))
         lists = (
             name
             for name, listed in options.leave_out
@@ -191,7 +222,12 @@ class _Rows:
         if self._count and not options.keeps_times:
             seen |= self._dates_seen(schema)
         seen |= Seen(numerals=frozenset(Numerals(OF_MARKER + each) for each in self._markers))
-        dropped, seen = (rows_read - self._count, self._kept), seen | self._incomplete
+        incomplete = None
+        if schema.modes and self._lacking:
+            at = np.sort(np.concatenate(self._lacking), kind="stable")
+            incomplete, of_those = whole._incomplete(at, schema, first_bad)
+            seen |= of_those
+        dropped = rows_read - self._count, self._kept
         if not self._count:
             seen |= self._signs_of_dates(schema)
             return Batch(
@@ -203,6 +239,7 @@ class _Rows:
                 keys,
                 keyed_at,
                 keyed_seconds=keyed_seconds,
+                incomplete=incomplete,
             )
         labels = _Labels(
             [
@@ -228,11 +265,133 @@ class _Rows:
             keyed_at,
             dated_by,
             keyed_seconds=keyed_seconds,
+            incomplete=incomplete,
         )
 
     def order(self, mode: Mode, keyed_at: np.ndarray | None) -> np.ndarray:
         with self._column(mode.source) as column:
             return order.numbers(column, mode, self._options)[slice(None) if keyed_at is None else keyed_at]
+
+    def _before_filters(self) -> Seen:
+        """Counts each day's rows, for a named period. An add does so for those of later fits."""
+        options = self._options
+        is_due = options.keeps_times or (options.since and options.until)
+        is_filtered = options.where or options.leave_out or (options.unknown and not options.keeps_times)
+        if not (self._dated and self._count and is_due and is_filtered):
+            return Seen()
+        by_hour, by_day = counts.tallied(self._dated_seconds() // HOUR_S), Counter[int]()
+        for hour, rows in by_hour.items():
+            by_day[hour * HOUR_S // DAY_S] += rows
+        self._hours = None if counts.UNDATED in by_day else np.fromiter(by_hour, np.int64)
+        return Seen(counts=DayCounts(unfiltered=dict(by_day)))
+
+    def _without_keys(self, at: np.ndarray) -> Seen:
+        days = self._with(self._columns, at)._days()
+        is_due = selection.within_period(days * DAY_S, self._options) | (days == counts.UNDATED)
+        return Seen(counts=DayCounts(counts.tallied(counts.marks(days[is_due], True))))
+
+    def _incomplete(self, at: np.ndarray, schema: Schema, first_bad: FirstBad) -> tuple[IncompleteRows, Seen]:
+        """Of the rows at these positions, those that no filter leaves out by a cell that they have."""
+        some = self._with(self._columns, at)
+        is_dropped = ~some._filled(self._needed(schema), schema.value)
+        may_pass, passes, seen = some._verdicts(schema)
+        if not self._options.keeps_times:
+            marks = counts.marks(some._days(), is_dropped & self._options.drop_incomplete)[may_pass]
+            return IncompleteRows(at[may_pass], marks), seen | Seen(counts=DayCounts(counts.tallied(marks)))
+        marks = counts.marks(some._days(), False)[may_pass & ~passes]
+        stored, signs = self._to_store(at[passes], schema, first_bad)
+        return stored, seen | signs | Seen(counts=DayCounts(counts.tallied(marks)))
+
+    def _needed(self, schema: Schema) -> set[str | None]:
+        """The columns in which an empty cell drops its row."""
+        timed = (mode for mode in (*schema.filters, schema.dating_column) if mode and mode.time_part)
+        names = {schema.value, *(name for mode in (*schema.modes, *timed) for name in mode.sources)}
+        return names - {dating.may_be_empty(schema, self._options)}
+
+    def _filled(self, names: Collection[str | None], value: str | None = None) -> np.ndarray:
+        is_filled = np.ones(self._count, np.bool_)
+        for name in filter(None, names):
+            empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=name != value)
+            is_filled &= True if empty is None else ~empty
+        return is_filled
+
+    def _verdicts(self, schema: Schema) -> tuple[np.ndarray, np.ndarray, Seen]:
+        """Whether each row may pass the filters and lists, whatever its empty cells held; and if it does."""
+        may_pass, passes = np.ones((2, self._count), np.bool_)
+        for number, mode in enumerate(schema.filters):
+            apart = self._with(mode.sources)
+            apart._tidy([mode])
+            own, is_sound = apart._of_sound_cells(
+                mode.sources, partial(_Rows._selected, number=number, mode=mode)
+            )
+            may_pass[is_sound] &= own.is_kept if own else True
+            if mode.time_part or self._options.where[number].keeps:
+                passes &= is_sound
+        used = set()
+        for name, listed in self._options.leave_out:
+            if called := schema.mode_called(name):
+                read = partial(_Rows._listed, mode=called, listed=listed)
+                is_listed, is_sound = self._of_sound_cells(called.sources, read)
+                if is_listed is not None and is_listed.any():
+                    may_pass[is_sound] &= ~is_listed
+                    used.add(name)
+        return may_pass, passes & may_pass, Seen(lists=frozenset(used))
+
+    def _to_store(self, at: np.ndarray, schema: Schema, first_bad: FirstBad) -> tuple[IncompleteRows, Seen]:
+        some, voids = self._with(self._columns, at), np.zeros(len(at), np.int32)
+        labels: list[pa.Array | tuple[np.ndarray, str]] = []
+        seconds, seen = {}, Seen()
+        for number, mode in enumerate(schema.modes):
+            if mode.time_part:
+                times, is_sound = some._of_sound_cells(mode.sources, partial(_Rows._clocked, mode=mode))
+                seconds[mode.name] = np.zeros(len(at), np.int64)
+                seconds[mode.name][is_sound] = 0 if times is None else times
+                labels.append((seconds[mode.name], mode.time_part))
+            else:
+                found, is_sound = some._of_sound_cells(mode.sources, partial(_Rows._with_signs, mode=mode))
+                own, signs = found or (*_no_labels([mode]), Seen())
+                labels.append(empty_cells.spread(own, is_sound))
+                seen |= signs
+            voids[~is_sound] |= empty_cells.bit_of(number)
+        values = np.ones(len(at), np.uint8)
+        if schema.value:  # Only the whole column tells how its numbers are written.
+            read = partial(_Rows._values, name=schema.value, first_bad=first_bad)
+            numbers, is_sound = self._of_sound_cells([schema.value], read)
+            values = np.zeros(self._count, np.uint8 if numbers is None else numbers.dtype)
+            values[is_sound] = 0 if numbers is None else numbers
+            values = values[at]
+            voids[~is_sound[at]] |= empty_cells.NO_VALUE
+        return IncompleteRows(at, voids, Batch(_Labels(labels), values, seconds=seconds)), seen
+
+    def _with_signs(self, mode: Mode) -> tuple[pa.Array, Seen]:
+        return self._labels(mode), self._signs(mode, mode.name)
+
+    def _of_sound_cells(
+        self, names: Sequence[str], read: Callable[["_Rows"], T]
+    ) -> tuple[T | None, np.ndarray]:
+        """With the rows that were read. In an incomplete row, such as a footer, a flawed cell is empty."""
+        is_sound, flaws = self._filled(names), 0
+        while is_sound.any():
+            some = self._with(names, at := np.flatnonzero(is_sound))
+            try:
+                return read(some), is_sound
+            except InputError:
+                if some._flawed_row is None or (flaws := flaws + 1) > _MOST_FLAWS:
+                    raise
+                cell = some._columns[names[0]]
+                is_alike = as_numpy(pc.is_in(decoded(cell), decoded(cell[some._flawed_row :][:1])))
+                is_sound[at[is_alike if some._flawed is None else some._flawed]] = False
+        return None, is_sound
+
+    def _with(self, names: Collection[str], at: np.ndarray | None = None) -> "_Rows":
+        """A copy with these columns and rows, which notes nothing here."""
+        some = copy.copy(self)
+        some._columns = {name: self._columns[name] for name in names}
+        some._known_labels, some._seconds, some._zoned, some._midnights = {}, {}, {}, {}
+        some._known_times = dict(self._known_times)
+        if at is not None and len(at) < self._count:
+            some._take(at)
+        return some
 
     def _signs(self, mode: Mode, name: str) -> Seen:
         if mode.time_part == INSTANT:
@@ -282,23 +441,23 @@ class _Rows:
         options, dated = self._options, schema.dated_mode or schema.dating_column
         timed = (mode for mode, own in zip(schema.filters, options.where, strict=True) if own.time_part)
         self._drop_incomplete([name for mode in timed for name in mode.sources], None)
-        seen = self._days_seen(dated, schema) if dated else Seen()
+        if dated and self._hours is not None:
+            seen = selection.days_seen(self._hours * HOUR_S, dated, schema, options)
+        else:
+            seen = self._days_seen(dated, schema) if dated else Seen()
         used = {schema.value, *(name for mode in (*schema.modes, *schema.key) for name in mode.sources)}
-        is_kept, verdicts = np.ones(self._count, np.bool_), []
+        is_kept, may_pass = np.ones((2, self._count), np.bool_)
         for number, mode in enumerate(schema.filters):
             own, empty = self._passing(number, mode)
-            # In a column that is only filtered, an empty cell may mean none, as for a concession.
-            verdicts.append(incomplete.Verdict(own.is_kept, empty if mode.source in used else None))
+            may_pass &= own.is_kept if empty is None else own.is_kept | empty
             if filtered_users.is_counted(options.where[number]):
                 seen |= self._users(options.where[number], mode, own.is_kept, schema)
             seen, is_kept = seen | own.seen, is_kept & own.is_kept
             if dated and mode.source == dated.source and not mode.time_part:  # As with 20250311.
                 due = self._apart(dated, own.is_kept)._days_seen(dated, schema).touched_days
                 seen |= Seen(skipped_days=seen.touched_days - due)
-        if lost := self._incomplete.incomplete:
-            self._incomplete = Seen(incomplete=incomplete.after_a_filter(lost, self._days(), is_kept))
-        if options.drop_incomplete and any(own.is_empty is not None for own in verdicts):
-            self._incomplete |= Seen(incomplete=incomplete.in_filters(verdicts, self._days()))
+        if (is_undecided := may_pass & ~is_kept).any():
+            self._lacking.append(self._positions(is_undecided))
         used.update(dated.sources if dated else ())
         self._columns = {name: column for name, column in self._columns.items() if name in used}
         self._keep(is_kept)
@@ -357,11 +516,7 @@ class _Rows:
 
     def _times_or_zeros(self, mode: Mode) -> np.ndarray:
         """A flawed time is refused later, and only if its row is kept."""
-        is_filled = np.ones(self._count, np.bool_)
-        for name in mode.sources:
-            empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=True)
-            is_filled &= True if empty is None else ~empty
-        some = np.zeros(self._count, np.bool_)
+        is_filled, some = self._filled(mode.sources), np.zeros(self._count, np.bool_)
         some[np.flatnonzero(is_filled)[:: np.count_nonzero(is_filled) // _TRIAL_TIMES + 1]] = True
         tried = self._sound_times(mode, some)
         return self._sound_times(mode, is_filled) if tried.any() else tried
@@ -389,22 +544,25 @@ class _Rows:
         """An empty cell has none of the labels. The column is read apart, since it may be the value too."""
         apart = self._apart(mode)
         apart._tidy([mode])
-        column = apart._columns[mode.source]
-        empty = cells.missing_cells(column, self._options, nan_is_empty=True)
-        if pa.types.is_floating(column.type) and not mode.time_part:
-            apart._columns[mode.source] = pc.replace_substring_regex(column.cast(pa.string()), "^-0$", "0")
+        empty = cells.missing_cells(apart._columns[mode.source], self._options, nan_is_empty=True)
         if empty is not None:
             apart._keep(~empty)
         is_kept, seen = np.full(self._count, not self._options.where[number].keeps), Seen()
         if apart._count:
-            labels, chosen = apart._labels(mode), self._options.where[number]
-            if mode.time_part and chosen.day_starts:
-                seconds = selection.on_its_days(apart._times(mode), mode, chosen, self._options)
-                labels = time_labels(seconds, mode.time_part)
-            with apart._column(mode.source):
-                own, seen = selection.passing(number, mode, labels, self._options)
-            is_kept[slice(None) if empty is None else ~empty] = own
+            is_kept[slice(None) if empty is None else ~empty], seen = apart._selected(number, mode)
         return selection.Selected(is_kept, seen), empty
+
+    def _selected(self, number: int, mode: Mode) -> selection.Selected:
+        """Of a copy that has only the filter's filled cells."""
+        column, chosen = self._columns[mode.source], self._options.where[number]
+        if pa.types.is_floating(column.type) and not mode.time_part:
+            self._columns[mode.source] = pc.replace_substring_regex(column.cast(pa.string()), "^-0$", "0")
+        labels = self._labels(mode)
+        if mode.time_part and chosen.day_starts:
+            seconds = selection.on_its_days(self._times(mode), mode, chosen, self._options)
+            labels = time_labels(seconds, mode.time_part)
+        with self._column(mode.source):
+            return selection.passing(number, mode, labels, self._options)
 
     def _drop_incomplete(self, names: Collection[str], value: str | None) -> None:
         gaps = {
@@ -431,13 +589,23 @@ class _Rows:
         for name, rows in gaps.items() if self._options.keeps_times else ():
             self._markers |= cells.markers_among(self._columns[name].filter(as_arrow(rows)), self._options)
         are_lost = np.logical_or.reduce(list(gaps.values()))
-        self._incomplete |= Seen(incomplete=incomplete.by_day(self._days(), are_lost))
+        self._lacking.append(self._positions(are_lost))
         self._keep(~are_lost)
 
+    def _positions(self, wanted: np.ndarray) -> np.ndarray:
+        """Among the rows that were read."""
+        return np.flatnonzero(wanted) if self._kept is None else self._kept[wanted]
+
     def _days(self) -> np.ndarray:
-        if not self._dated:
-            return np.full(self._count, incomplete.UNDATED)
-        return np.asarray(self._times_or_zeros(replace(self._dated, time_part="date")) // DAY_S)
+        return np.asarray(self._dated_seconds() // DAY_S)
+
+    def _dated_seconds(self) -> np.ndarray:
+        """0 for a row without a date."""
+        if not (self._dated and self._count):
+            return np.zeros(self._count, np.int64)
+        dated = replace(self._dated, time_part="date")
+        known = self._known_times.get(_reading_of(dated))
+        return self._times_or_zeros(dated) if known is None else known
 
     def _refuse_markers(self, name: str, gaps: np.ndarray) -> None:
         """A format that has nulls of its own needs no word for them, so that may be a real label."""
@@ -451,11 +619,13 @@ class _Rows:
     def _leave_out(self, mode: Mode, listed: str) -> bool:
         if not self._count:
             return False
+        self._keep(~(rows := self._listed(mode, listed)))
+        return bool(rows.any())
+
+    def _listed(self, mode: Mode, listed: str) -> np.ndarray:
         labels = self._labels(mode)
         with self._column(mode.source):
-            rows = selection.listed("--leave-out", mode, listed, labels, self._options)
-        self._keep(~rows)
-        return bool(rows.any())
+            return selection.listed("--leave-out", mode, listed, labels, self._options)
 
     def _leave_out_dark(self, schema: Schema) -> int:
         darkness, dated = darkness_of(schema, self._options), schema.dated_mode or schema.dating_column
@@ -477,9 +647,10 @@ class _Rows:
         return two_columns.dates_seen(schema, [self._times(mode) for mode in (dated, *others)])
 
     def _keep(self, wanted: np.ndarray) -> None:
-        if wanted.all():
-            return
-        rows = np.flatnonzero(wanted)
+        if not wanted.all():
+            self._take(np.flatnonzero(wanted))
+
+    def _take(self, rows: np.ndarray) -> None:
         self._columns = {name: column.take(as_arrow(rows)) for name, column in self._columns.items()}
         self._kept, self._count = rows if self._kept is None else self._kept[rows], len(rows)
         self._known_labels.clear()
@@ -490,8 +661,7 @@ class _Rows:
         """Local seconds. A column is parsed once for all the parts that demand the same of it."""
         assert mode.time_part
         part, options = mode.time_part, self._options
-        how = mode.sources, mode.date_order, mode.whole_days, part in CLOCK_PARTS, part in PARTS_OF_A_DAY
-        if how not in self._known_times:
+        if (how := _reading_of(mode)) not in self._known_times:
             with self._column(mode.source) as column:
                 if mode.clock_column:
                     column = with_clock(column, self._columns[mode.clock_column], self._rules_for(column))
@@ -587,7 +757,7 @@ class _Rows:
         try:
             yield self._columns[name]
         except cells.BadCell as bad:
-            self._flawed = bad.alike
+            self._flawed, self._flawed_row = bad.alike, bad.row
             raise self._error(bad.row, name, str(bad)) from None
         except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
             raise self._error(0, name, cells.unusable(self._columns[name], error)) from None

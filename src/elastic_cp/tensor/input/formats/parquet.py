@@ -103,6 +103,10 @@ class ParquetTable(Table):
             own is None or not own.has_min_max or own.max_raw < 0 for own in (c.statistics for c in chunks)
         )
 
+    def may_have_nulls(self, piece: int, name: str) -> bool:
+        chunks = self._described(self._groups(piece), [name]).get(name, ())
+        return any(own.statistics is None or own.statistics.null_count != 0 for own in chunks)
+
     def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
         first, last = (since or date.min).toordinal(), (until or date.max).toordinal()
         if not (chunks := self._described(self._groups(piece), [name]).get(name)):

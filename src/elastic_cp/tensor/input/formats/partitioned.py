@@ -50,6 +50,9 @@ class PartitionedTable(Table):
     def ranges(self) -> dict[str, tuple[int, int]]:
         return self._own.ranges()
 
+    def may_have_nulls(self, piece: int, name: str) -> bool:
+        return name in self._cells or self._own.may_have_nulls(piece, name)
+
     def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
         return 0 if name in self._cells else self._own.rows_if_outside(piece, name, since, until)
 

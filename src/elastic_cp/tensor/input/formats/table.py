@@ -70,6 +70,9 @@ class Table(ABC):
         """The first label and the count, for the columns whose range the file declares."""
         return {}
 
+    def may_have_nulls(self, piece: int, name: str) -> bool:
+        return True
+
     def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
         """A piece's rows, if it is known without reading them that none falls on these dates. Otherwise 0."""
         return 0

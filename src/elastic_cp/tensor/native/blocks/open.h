@@ -29,6 +29,7 @@ typedef struct {
     int64_t *rows_with_equals; /* by piece */
     bool *shares_rows;
     int64_t (*superseded_rows)[2]; /* the bucket's: a piece and a row */
+    int64_t *marks_of_void;        /* likewise: for each void row that is left, its number unless that is 1 */
     int64_t value_type, count, repeats, equal_rows, superseded, void_rows;
     double total, absolute, squares, largest;
     Buffer buffers[5];

@@ -62,8 +62,11 @@ INLINE int64_t keep_last_of(Opening *opening, const Layout *layout, uint64_t *ro
     }
     Place is_void = layout->fields[VOID];
     if (!is_void.mask && !is_void.base) return winners;
-    for (const uint64_t *row = rows; row < rows + winners * words; row += words)
-        if (!field_in(row, is_void)) copy_row(rows + kept++ * words, row, words);
+    for (const uint64_t *row = rows; row < rows + winners * words; row += words) {
+        int64_t mark = field_in(row, is_void);
+        if (!mark) copy_row(rows + kept++ * words, row, words);
+        else if (mark != 1 && opening->marks_of_void) *opening->marks_of_void++ = mark;
+    }
     opening->void_rows += winners - kept;
     return kept;
 }
