@@ -144,7 +144,7 @@ class Folding:
         named = dict.fromkeys(self.modes, whole)
         for mode, codes in self.rows.codes.items():
             found = places(self.rows.labels[mode], texts[mode])
-            named[mode] = np.append(np.where(found < 0, _ABSENT, found), WHOLE).astype(np.int64)[codes]
+            named[mode] = np.append(np.where(found < 0, _ABSENT, found).astype(np.int64), WHOLE)[codes]
         rows = np.flatnonzero(np.all([own != _ABSENT for own in named.values()], axis=0))
         used, strides = len(rows), {m: math.prod(sizes[n] for n in self.modes if n > m) for m in self.modes}
 
