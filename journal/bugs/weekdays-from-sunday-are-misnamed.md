@@ -1,6 +1,6 @@
 # A column `weekday` that counts from Sunday is misnamed
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found by** a review of this journal (model-run). With 0 for Sunday, a halved Monday is reported as Tuesday.
@@ -9,4 +9,6 @@ Cases: none
 
 **Tried.** We took no integers for weekdays. The wrong name went, but so did the calendar of every table that counts from Monday, as the manual asks: `anomalies` missed the closed station in `test_so_it_is_by_weekday_and_hour`. A refusal would stop those tables too. Names of days, and `time:weekday`, are never in doubt.
 
-**Test.** An expected failure in `tests/cli/test_what_input_cannot_tell.py`.
+**Fix.** [The user declares it](../declared-columns.md).
+
+**Test.** `tests/cli/test_week_starts.py`.
