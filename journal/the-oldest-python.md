@@ -1,6 +1,6 @@
 # The readers on the oldest Python
 
-On Debian 12's Python 3.11.2, 126 tests of `tests/tensor` failed, all on quotes in CSV. After a failed round of a possessive group, that `re` goes on from where the round failed, and not from where it began.
+On Debian 12's Python 3.11.2, 127 tests failed: 126 of `tests/tensor`, and one of `tests/upgrade/test_questions.py`. All were on quotes in CSV. After a failed round of a possessive group, that `re` goes on from where the round failed, and not from where it began.
 
 | Option | Outcome |
 |---|---|
