@@ -3,26 +3,45 @@
 Spark matches such names. `deltalake` reads nulls for them, so the files of such a table are read here.
 """
 
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextvars import copy_context
+from functools import partial
 from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from elastic_cp.client.interrupts import interruptibly
+from elastic_cp.tensor.input.formats.lines import open_stored
 from elastic_cp.tensor.input.formats.parquet import read_footer
 
 _FOOTERS_AT_ONCE = 32
 
 
-def current_rows(table: Any) -> Iterator[pa.RecordBatch]:
-    if table.metadata().configuration.get("delta.columnMapping.mode", "none") == "none":
-        files = _Files(table)
-        if files.has_other_case():
-            return files.batches()
+def current_rows(table: Any, place: str | None) -> Iterator[pa.RecordBatch]:
+    """`place` is its folder, unless the user has opened it with settings of their own."""
+    context, ended = copy_context(), Future[None]()
+
+    def ask(request: Callable[[], Any]) -> Any:
+        """With the caller's patience, in a thread that neither a signal nor the process's exit waits for."""
+        return interruptibly(lambda: context.copy().run(request), ended)
+
+    try:
+        is_by_name = table.metadata().configuration.get("delta.columnMapping.mode", "none") == "none"
+        files = _Files(table, place) if is_by_name else None
+        batches = files.batches() if files and files.has_other_case(ask) else _scanned(table)
+        while (batch := ask(lambda: next(batches, None))) is not None:
+            yield batch
+    finally:
+        ended.set_result(None)
+
+
+def _scanned(table: Any) -> Iterator[pa.RecordBatch]:
     schema = _importable((scan := table.scan()).schema)
-    return (pa.record_batch(batch.with_schema(schema)) for batch in scan)
+    for batch in scan:
+        yield pa.record_batch(batch.with_schema(schema))
 
 
 def _importable(schema: Any) -> Any:
@@ -36,23 +55,28 @@ def _importable(schema: Any) -> Any:
 
 
 class _Files:
-    def __init__(self, table: Any) -> None:
+    def __init__(self, table: Any, place: str | None) -> None:
         from deltalake.fs import DeltaStorageHandler
 
         self._table, self._schema = table, pa.schema(_importable(table.schema().to_arrow()))
         self._actions = pa.table(table.get_add_actions(flatten=True))
         self._paths = [unquote(path) for path in self._actions["path"].to_pylist()]
         sizes = dict(zip(self._paths, self._actions["size_bytes"].to_pylist(), strict=True))
-        self._store = DeltaStorageHandler.from_table(table._table, table._storage_options, sizes)
+        self._open: Callable[[str], pa.NativeFile] = lambda path: open_stored(f"{place}/{path}")
+        if place is None:  # Only then, since it holds the interpreter lock while it waits for a server.
+            self._open = DeltaStorageHandler.from_table(
+                table._table, table._storage_options, sizes
+            ).open_input_file
 
-    def has_other_case(self) -> bool:
+    def has_other_case(self, ask: Callable[[Callable[[], Any]], Any]) -> bool:
         def names_in(path: str) -> list[str]:
-            with self._store.open_input_file(path) as stream:
+            with self._open(path) as stream:
                 return list(read_footer(stream, "us")[1].names)
 
         pool = ThreadPoolExecutor(_FOOTERS_AT_ONCE)
         try:
-            others = set().union(*pool.map(names_in, self._paths)).difference(self._schema.names)
+            found = [pool.submit(ask, partial(names_in, path)) for path in self._paths]
+            others = {name for own in found for name in own.result()}.difference(self._schema.names)
         finally:
             pool.shutdown(wait=False, cancel_futures=True)
         return not set(map(str.lower, others)).isdisjoint(map(str.lower, self._schema.names))
@@ -64,7 +88,7 @@ class _Files:
         if strays := masks.keys() - {f"{root}/{path}" for path in self._paths}:
             raise ValueError(f"it has deleted rows of {min(strays)}, which is none of its files")
         for number, path in enumerate(self._paths):
-            with self._store.open_input_file(path) as stream:
+            with self._open(path) as stream:
                 start, mask = 0, masks.get(f"{root}/{path}")
                 for batch in pq.ParquetFile(stream, coerce_int96_timestamp_unit="us").iter_batches(
                     use_threads=False

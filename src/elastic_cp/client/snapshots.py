@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 
 from elastic_cp import objects
+from elastic_cp.client.delta_files import current_rows
 from elastic_cp.client.interrupts import interruptibly
 from elastic_cp.client.lake_names import METADATA, VERSION_HINT, Lake, lake_named
 from elastic_cp.client.odd_columns import writable
@@ -35,7 +36,8 @@ def snapshot_of(data: Any) -> Snapshot | None:
         with _explained(lake.place):
             data = _delta_table(lake) if lake.kind == "delta" else _iceberg_table(lake)
     if is_a(data, "deltalake", "DeltaTable"):
-        return Snapshot(f"{DELTA_VERSION}{data.version()}", _marked(data.table_uri, _delta_batches(data)))
+        batches = current_rows(data, lake.place.rstrip("/") if lake else None)
+        return Snapshot(f"{DELTA_VERSION}{data.version()}", _marked(data.table_uri, batches))
     if is_a(data, "pyiceberg.table", "Table"):
         name = f"iceberg-snapshot-{data.metadata.current_snapshot_id}"
         return Snapshot(name, _marked(data.location(), _iceberg_batches(data)))
@@ -111,14 +113,6 @@ def _library(module: str, extra: str, lake: Lake) -> Any:
         return importlib.import_module(module)
     except ImportError:
         raise InputError(f"{lake.place}: to read this table, run pip install 'elastic-cp[{extra}]'") from None
-
-
-def _delta_batches(table: Any) -> Iterator[pa.RecordBatch]:
-    from elastic_cp.client.delta_files import current_rows
-
-    batches = interruptibly(lambda: current_rows(table))
-    while (batch := interruptibly(lambda: next(batches, None))) is not None:
-        yield batch
 
 
 def _iceberg_batches(table: Any) -> Iterator[pa.RecordBatch]:
