@@ -14,7 +14,7 @@ Such a column cannot tell two rows apart, as a nested one never could.
 
 | Input | Cause | Remedy, and what was not chosen |
 |---|---|---|
-| A Delta file with `FARE` for `fare` | deltalake read nulls. | The client reads each file's footer. If a name differs in case it reads the files itself, with partitions and deletion vectors. Looking only after a null would mean starting again in mid-stream. The footers' cost was not timed. deltalake's own file handler hung the test of a throttling server, so it serves only tables that the user has opened. |
+| A Delta file with `FARE` for `fare` | deltalake read nulls. | The client reads each file's footer. If a name differs in case it reads the files itself, with partitions and deletion vectors. Looking only after a null would mean starting again in mid-stream. The footers' cost was not timed. Iterating deltalake's scan directly hung the test of a throttling server in the same process, so Arrow iterates it wherever it takes the schema. We first blamed the reading of footers, wrongly. |
 | Labels padded with zero bytes | Only white space was trimmed. | Zeros at the end go too. Leading ones stay, since they tell binary ids apart. An earlier release's dataset keeps its spelling, which is the readers' edition 8. |
 | Rows that end in a spare delimiter | Rows were held to the header's width. | If all the first rows have the same spare fields, every row must have them, empty. Allowing it row by row would take `Ash, North,` for two cells. |
 | Gzip named `.csv`, or text named `.gz` | The name chose the codec. | The first bytes choose it. Zip, xz, 7z and lz4 are refused by name. |

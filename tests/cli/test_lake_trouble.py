@@ -15,7 +15,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp import InputError, anomalies, fit, objects
-from elastic_cp.client import snapshots, tables
+from elastic_cp.client import delta_files, snapshots, tables
 from tests.cli.buckets import front, loopback_bucket, proxy
 from tests.cli.running import MODES, TAP_MODES, start
 from tests.cli.test_lakes import CURRENT, read, rows, write_delta, write_iceberg
@@ -42,6 +42,12 @@ def lakes(tmp_path_factory):
 def test_an_outage_is_waited_out(lakes, kind, trouble):
     with proxy(trouble, r"GET .*\.parquet", for_s=8) as began:
         assert Counter(read(lakes[kind])) == Counter(rows(CURRENT)) and began
+
+
+@pytest.mark.parametrize("trouble", ["throttle", "drop"])
+def test_so_is_one_that_begins_after_the_footers_are_read(lakes, trouble, monkeypatch):
+    monkeypatch.setattr(delta_files._Files, "has_other_case", lambda *_: False)
+    test_an_outage_is_waited_out(lakes, "delta", trouble)
 
 
 @pytest.mark.skipif(not shutil.which("openssl"), reason="it makes its certificates with openssl")
@@ -100,11 +106,11 @@ def test_an_iceberg_folders_hint_as_it_is_written(tmp_path, hint, name, pack):
 
 def test_a_delta_table_in_another_order_is_still_the_results_input(cluster, tmp_path, monkeypatch):
     write_delta(tmp_path)
-    result, batches = fit(tmp_path, 2, cluster=cluster, modes=TAP_MODES), snapshots._delta_batches
+    result, batches = fit(tmp_path, 2, cluster=cluster, modes=TAP_MODES), snapshots.current_rows
     monkeypatch.setattr(
         snapshots,
-        "_delta_batches",
-        lambda table: (half for own in batches(table) for half in (own[9:], own[:9])),
+        "current_rows",
+        lambda *table: (half for own in batches(*table) for half in (own[9:], own[:9])),
     )
     assert anomalies(result, CURRENT, ["station"], earlier=tmp_path) == []
 

@@ -40,8 +40,10 @@ def current_rows(table: Any, place: str | None) -> Iterator[pa.RecordBatch]:
 
 def _scanned(table: Any) -> Iterator[pa.RecordBatch]:
     schema = _importable((scan := table.scan()).schema)
-    for batch in scan:
-        yield pa.record_batch(batch.with_schema(schema))
+    if schema == scan.schema:  # Unlike Arrow, the scan itself holds the interpreter lock while it waits.
+        yield from pa.RecordBatchReader.from_stream(scan)
+    else:
+        yield from (pa.record_batch(batch.with_schema(schema)) for batch in scan)
 
 
 def _importable(schema: Any) -> Any:
@@ -63,7 +65,7 @@ class _Files:
         self._paths = [unquote(path) for path in self._actions["path"].to_pylist()]
         sizes = dict(zip(self._paths, self._actions["size_bytes"].to_pylist(), strict=True))
         self._open: Callable[[str], pa.NativeFile] = lambda path: open_stored(f"{place}/{path}")
-        if place is None:  # Only then, since it holds the interpreter lock while it waits for a server.
+        if place is None:
             self._open = DeltaStorageHandler.from_table(
                 table._table, table._storage_options, sizes
             ).open_input_file
