@@ -13,12 +13,9 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 TAPS = pd.concat(map(week, range(2)), ignore_index=True)
 IS_FIRST = TAPS.time < at(7)
 LOT, FLAW = np.random.default_rng(0).random((2, len(TAPS)))
-BY_SHARES = pytest.mark.xfail(strict=True, reason="the report compares shares, and not the exact counts")
 
 
-@pytest.mark.parametrize(
-    ("source", "column"), [("dataset", "station"), pytest.param("file", "time", marks=BY_SHARES)]
-)
+@pytest.mark.parametrize(("source", "column"), [("dataset", "station"), ("file", "time")])
 def test_a_filter_does_not_swell_the_share_of_incomplete_rows(cluster, tmp_path, source, column):
     taps = TAPS.assign(**{column: TAPS[column].where(FLAW > 0.02)})
     taps[IS_FIRST | (TAPS.fare != "student") | (LOT < 0.6)].to_parquet(data := tmp_path / "taps.parquet")
@@ -42,7 +39,7 @@ def test_nor_does_it_hide_that_its_own_rows_are_incomplete(cluster, tmp_path):
     first = fit(file, 1, modes=MODES, **asked, **period(0))
     later = fit(file, warm_start=first, **asked, **period(7))
     assert [each.summary.incomplete_rows for each in (first, later)] == [0, (~is_whole).sum()]
-    assert later.summary.warm_start.read_differently == ["--drop-incomplete"]
+    assert "fewer taps" not in (opening := what_changed(later)) and "had an empty cell" in opening
 
 
 @pytest.mark.parametrize("source", ["dataset", "files"])
@@ -84,7 +81,7 @@ def test_a_spare_component_that_a_steady_week_leaves_empty_is_no_change():
     assert listed_changes(fit(taps, nodes=2, warm_start=first))
 
 
-@pytest.mark.parametrize("modes", [MODES, pytest.param(MODES[:3], marks=BY_SHARES)])
+@pytest.mark.parametrize("modes", [MODES, MODES[:3]])
 @pytest.mark.parametrize("where", [["fare=student"], ["fare=student", "station=Stop 05"]])
 def test_rows_that_lack_the_filters_own_column_are_incomplete(cluster, tmp_path, where, modes):
     is_in = (TAPS.station == "Stop 05") | (len(where) == 1)
@@ -120,3 +117,11 @@ def test_incomplete_rows_are_counted_where_they_are_missing(cluster, tmp_path, c
     result = fit(dataset, 1, cluster=cluster, modes=MODES, where=where, **period(7))
     missing = 0 if case == "sent again whole" else is_lost.sum()
     assert result.summary.incomplete_rows == missing
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_rows_without_a_time_may_be_of_either_week_of_their_file(cluster, tmp_path, order):
+    is_lost = (IS_FIRST if order < 0 else ~IS_FIRST) & (LOT < 0.2)
+    TAPS.assign(time=TAPS.time.mask(is_lost)).to_parquet(file := tmp_path / "taps.parquet")
+    first = fit(file, 3, cluster=cluster, modes=MODES, drop_incomplete=True, **period(0))
+    assert not listed_changes(fit(file, cluster=cluster, warm_start=first, **period(7)))

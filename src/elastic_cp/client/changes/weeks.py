@@ -118,13 +118,17 @@ def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until
     more = float(incomplete[0] @ days[1:].any(axis=0) - incomplete[1:].sum(axis=0) @ scales)
     undated = [sources[source].period.undated for source in used]
     elsewhere = sum(undated[1:]) / (len(undated) - 1) if len(used) > 1 else 0.0
+    shared = undated[0] * (undated[0] == elsewhere)  # Both were read from one input, so they may be either's.
     is_amount = any(sources[source].squares is not None for source in used)
     weeks = Weeks(
         sums[:, :, None],
         exposure[:, :, None],
         worth_of(sums.sum(axis=(0, 2)), squares)[:, None] if is_amount else None,
-        max(more + max(undated[0] - elsewhere, 0), 0) + float(erased[1:].sum(axis=0) @ scales),
-        max(-more + (undated[0] / (shape[0] - 1) if len(used) == 1 else max(elsewhere - undated[0], 0)), 0),
+        max(more + max(undated[0] - elsewhere, shared), 0) + float(erased[1:].sum(axis=0) @ scales),
+        max(
+            -more + (undated[0] / (shape[0] - 1) if len(used) == 1 else max(elsewhere - undated[0], shared)),
+            0,
+        ),
     )
     dates: tuple[set[date], set[date]] = set(), set()
     for source, column, week, slot in columns if is_dated else ():

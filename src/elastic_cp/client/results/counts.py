@@ -36,6 +36,7 @@ from elastic_cp.client.results.summary import (
 )
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, date_of
+from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums
 
 COMPONENT, WEEKDAY, HOUR_OF_DAY = "%component", "%weekday", HOUR
@@ -211,7 +212,7 @@ def observed_by(result: ResultFolder) -> Observed:
         raise CannotTell("the values are not known to be counts; if they are, fit with --value-is count")
     if DAY in sums.labels and not len(sums.labels[DAY]):
         raise CannotTell("no date is known to be a whole day; name the period with --since and --until")
-    return Observed(sums, _period(sums, summary))
+    return Observed(sums, _period(sums, summary.incomplete, _mean_value(summary)))
 
 
 def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
@@ -220,15 +221,26 @@ def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
     return (named[0], named[1]) if named[0] and named[1] else (period.dates[0], period.dates[-1])
 
 
-def _period(sums: Sums, summary: Summary, own: Summary | Origin | None = None) -> Period:
-    dates = tuple(map(date_of, sums.labels[DAY].values.tolist())) if DAY in sums.labels else ()
-    return Period(dates)
+def _period(sums: Sums, rows: Incomplete | None, mean_value: float) -> Period:
+    """`rows` are those that it lacks for an empty cell."""
+    dates, rows = (
+        tuple(map(date_of, sums.labels[DAY].values.tolist())) if DAY in sums.labels else (),
+        rows or Incomplete(),
+    )
+    if rows.uncounted_days and (not dates or rows.uncounted_days == (0,)):
+        raise CannotTell("an earlier release dropped incomplete rows of these days without counting them")
+    if not dates:
+        return Period(undated=(rows.undated + sum(rows.by_day.values())) * mean_value)
+    by_date = {date_of(day): count * mean_value for day, count in rows.by_day.items()}
+    uncounted = tuple(map(date_of, rows.uncounted_days))
+    return Period(dates, incomplete=by_date, undated=rows.undated * mean_value, uncounted=uncounted)
 
 
 def _handed_on(result: ResultFolder, origin: Origin) -> Observed | None:
     if (sums := result.sums(EARLIER)) is None or (DAY in sums.labels and not len(sums.labels[DAY])):
         return None
-    return _with_erased(Observed(sums, _period(sums, result.summary, origin)), origin.dataset, result.summary)
+    period = _period(sums, origin.incomplete, _mean_value(result.summary))
+    return _with_erased(Observed(sums, period), origin.dataset, result.summary)
 
 
 def _with_erased(earlier: Observed, read: DatasetVersion | None, later: Summary) -> Observed:

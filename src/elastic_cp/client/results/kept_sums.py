@@ -18,9 +18,10 @@ from elastic_cp.client.results.modes import are_personal, has_other_dates, time_
 from elastic_cp.client.results.observed import folding_of
 from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.sum_files import EARLIER, OWN
-from elastic_cp.client.results.summary import Summary, stand_for_months
+from elastic_cp.client.results.summary import Origin, Summary, stand_for_months
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, are_months, day_of, days_of, weekdays_of
+from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.sums.outages import with_outages
@@ -95,14 +96,24 @@ def to_hand_on(result: ResultFolder, since: date | None, until: date | None) -> 
     older, own = result.sums(EARLIER), sums.labels[DAY].values
     if not (older and origin) or origin.read_differently or origin.unchecked:
         return sums
-    if origin.dataset and summary.dataset:
-        erased = summary.dataset.erased_rows.since(origin.dataset.erased_rows)
-        if erased.rows > FEW_ROWS * (summary.nnz + summary.repeats):
-            return sums
-    if older.withheld or sums.withheld or list(older.labels) != list(sums.labels):
+    if (
+        _has_lacked_rows(summary, origin)
+        or older.withheld
+        or sums.withheld
+        or list(older.labels) != list(sums.labels)
+    ):
         return sums
     is_kept = (older.labels[DAY].values < own[0]) & (older.labels[DAY].values > own[-1] - HISTORY_DAYS)
     return total([sums, _on_days(older, is_kept)]).narrowed() if is_kept.any() else sums
+
+
+def _has_lacked_rows(summary: Summary, origin: Origin) -> bool:
+    """A later comparison is told only of the erased and incomplete rows of its warm start's own period."""
+    rows = origin.incomplete or Incomplete()
+    lacking = rows.undated + sum(rows.by_day.values())
+    if origin.dataset and summary.dataset:
+        lacking += summary.dataset.erased_rows.since(origin.dataset.erased_rows).rows
+    return bool(rows.uncounted_days) or lacking > FEW_ROWS * (summary.nnz + summary.repeats)
 
 
 def whole_dates(summary: Summary) -> set[date]:

@@ -42,6 +42,7 @@ def origin_of(earlier: ResultFolder) -> Origin:
         dates=summary.ends,
         has_counts=summary.has_counts and not summary.omitted_components,
         dataset=summary.dataset,
+        incomplete=summary.incomplete,
         weekdays=summary.weekdays,
         may_be_cut=summary.may_be_cut,
         spread=spreads,

@@ -6,7 +6,6 @@ Rules:
 - A list that `strip` withheld is known by its column and its size. They can show that another differs, but
   only the user can tell that it is the same.
 - Two values are alike if both are counts, or if their columns have one name.
-- `--drop-incomplete` reads two periods alike only if it takes like shares of them.
 """
 
 import hashlib
@@ -24,9 +23,7 @@ OF_FLAWS = "--key", "--drop-incomplete"
 MOSTLY_SLIGHT = frozenset((LEAVE_OUT, *OF_FLAWS))
 """In most weeks these are for a few erased riders or a few flawed rows."""
 OF_TIMES = "--day-starts", "--timezone"
-LIKE_SHARES = 0.01
-"""By so much of all rows may the incomplete ones of two periods differ."""
-_DATASET, _ALL_LISTS, _INCOMPLETE = "dataset", "lists", "--drop-incomplete/share"
+_DATASET, _ALL_LISTS = "dataset", "lists"
 _VALUES = "--value", "--value/column"
 
 
@@ -100,8 +97,7 @@ def reading_of(summary: Summary) -> dict[str, str]:
     }
     said |= {"--week-starts": options.week_starts} if options.week_starts else {}
     said |= {_DATASET: summary.dataset.name} if summary.dataset else {}
-    digests = {name: hashlib.sha256(msgspec.json.encode(own)).hexdigest()[:16] for name, own in said.items()}
-    return digests | ({} if (share := summary.incomplete_share) is None else {_INCOMPLETE: str(share)})
+    return {name: hashlib.sha256(msgspec.json.encode(own)).hexdigest()[:16] for name, own in said.items()}
 
 
 def differences(one: Mapping[str, str], other: Mapping[str, str]) -> list[str]:
@@ -110,8 +106,7 @@ def differences(one: Mapping[str, str], other: Mapping[str, str]) -> list[str]:
     def differs(name: str) -> bool:
         if name in _VALUES:
             return all(one.get(each) != other.get(each) for each in _VALUES) and name in other
-        own, theirs = one[name], other.get(name, one[name])
-        return abs(float(own) - float(theirs)) > LIKE_SHARES if name == _INCOMPLETE else own != theirs
+        return one[name] != other.get(name, one[name])
 
     names = dict.fromkeys(name.partition("/")[0] for name in one if differs(name))
     idle = {_DATASET, _ALL_LISTS, *(() if _ALL_LISTS in names else _LISTS)}

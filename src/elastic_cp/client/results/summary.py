@@ -109,6 +109,11 @@ def may_end_within_a_day(dates: Collection[datetime.date]) -> bool:
     return length > 8 and length % 7 > 0 and (first.day, following.day) != (1, 1)
 
 
+def _without_days(rows: Incomplete | None) -> Incomplete | None:
+    """Where the dates are kept back. If any day's rows were not counted, day 0 stands for it."""
+    return rows and Incomplete({}, rows.undated + sum(rows.by_day.values()), (0,) * bool(rows.uncounted_days))
+
+
 class Spread(msgspec.Struct, frozen=True):
     """How many of a mode's labels each component has."""
 
@@ -146,6 +151,7 @@ class Origin(msgspec.Struct, frozen=True):
     """Its first and its last."""
     has_counts: bool = True
     dataset: DatasetVersion | None = None
+    incomplete: Incomplete | None = None
     weekdays: list[int] = []
     """How many Mondays, Tuesdays and so on it had. Empty where that was not recorded."""
     may_be_cut: bool = False
@@ -316,11 +322,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         return worth if self.value_is else max(worth, 1.0)
 
     @property
-    def incomplete_share(self) -> float | None:
-        lost = self.incomplete_rows
-        return lost and lost / (lost + self.nnz + self.repeats)
-
-    @property
     def only_given(self) -> bool:
         return self.options.get("absent") == "unknown"
 
@@ -410,7 +411,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
     def without_dates_of(self, modes: Collection[str]) -> "Summary":
         """`dates` are those of one mode's column. They go with that mode, and where they are private."""
-        sources, origin = self.date_sources, self.warm_start and replace(self.warm_start, dates=[])
+        sources, origin = self.date_sources, self.warm_start
+        origin = origin and replace(origin, dates=[], incomplete=_without_days(origin.incomplete))
         is_kept = set(modes).isdisjoint(sources)
         if is_kept and all(
             shows_dates(self.names, mode, self.dates, self.public, self.has_personal_times)
@@ -421,7 +423,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             return self if are_named else replace(self, warm_start=origin)
         declared = dict.fromkeys(self.options.keys() & {"since", "until", "closed"})
         summary = replace(self, dates=[], slight_dates=[], partial_dates=[], day_shares=[])
-        summary = replace(summary, incomplete=None, options=self.options | declared)
+        summary = replace(summary, incomplete=_without_days(self.incomplete), options=self.options | declared)
         if is_kept:
             # The mode's rows cannot be compared without the number of each weekday, which names no date.
             summary = replace(summary, weekday_counts=self.weekdays, weekday_open_parts=self.open_parts)
