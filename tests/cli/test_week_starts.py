@@ -4,7 +4,7 @@ import pytest
 
 from elastic_cp import InputError, anomalies, expected, fit
 from elastic_cp.client.options import checked
-from elastic_cp.client.pages.profiles import profiles, signs_of
+from elastic_cp.client.pages.profiles import profiles_by_component, signs_of
 from elastic_cp.client.results.modes import hours_at, time_of
 from elastic_cp.tensor.days.calendar import Numbering
 from tests.cli.alike_weeks import week
@@ -20,7 +20,7 @@ def numbered(taps, start=6, first=0):
 
 
 def profile_of(result, mode):
-    return profiles(result, mode, signs_of(result, mode), None)[0]
+    return profiles_by_component(result, {mode: signs_of(result, mode)})[0][0]
 
 
 @pytest.mark.parametrize("mode", ["weekday", "hour_of_week"])
