@@ -151,7 +151,7 @@ async def _dictionary(view: View, tensor: Loaded, modes: Sequence[int]) -> Dicti
         request = Get(file.name, file.checksum)
         return await Fetch(view.cluster.peers, host.me.address, file, request, is_sound).run(insist=True)
 
-    shards = range(len(tensor.dictionaries.files))
+    shards = range(tensor.sharding.count)
     files = await every(fetch(shard) for shard in shards if set(tensor.sharding.modes_of(shard)) & {*modes})
     return await host.threads.compute(
         lambda: joined([packing.unpack(own, Dictionary) for own in files], modes)
