@@ -15,6 +15,7 @@ from elastic_cp.client.anomalies.lengths import length_ratio
 from elastic_cp.client.anomalies.other_modes import ModelWithout, spread
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
+from elastic_cp.client.anomalies.stored import stored
 from elastic_cp.client.anomalies.units import common_unit, label_worths, require_like_unit, require_like_value
 from elastic_cp.client.changes.verdict import CLOSED
 from elastic_cp.client.changes.weeks import Weeks
@@ -92,6 +93,8 @@ def findings(
             if not (clock and clock.slots == 1) or _has_the_days_of(true, now):
                 part = part * outages.exact(outages.observed(result, its, summed, axes, own), true)
                 own = true
+        elif len(held) == len(axes) and not left_out and (kept := stored(result, wider, axes, own)):
+            own, part = kept[0], part * kept[1]
         earlier.append(own)
         parts.append(part / (1.0 if clock else length_ratio(margin, options, result)))
     is_judged, are_whole = _whole_days(now, earlier)

@@ -1,6 +1,7 @@
 """The input and the earlier periods, each as counts in the same cells.
 
-An earlier period's counts are those of its own input where that can still be read, and otherwise its model's.
+An earlier period's counts are those of its own input where that can still be read, or else the
+sums that its result carries. Failing both, they are its model's.
 """
 
 from collections.abc import Sequence

@@ -1,0 +1,53 @@
+# One comparison of observed counts
+
+**The problem.** The report, `anomalies` and `track` each had their own thresholds, and nothing had calibrated them. `anomalies` floored a cell's variation at a tenth, so the busiest station could go from 160,678 to 112,840 taps unlisted. The report read changes from two models, and listed a station that had moved by 3% at −25%.
+
+**The method** is in `client/changes/`, and [docs/comparing.md](../docs/comparing.md) explains it and has the final figures. Counts are quasi-Poisson. A label's deviate is the signed root of the deviance, against the shift of the other labels. Its dispersion is the largest of four estimates, each pooled in classes of size, and their degrees of freedom give Student's t. The allowance is Bonferroni's, for one false report in a hundred.
+
+Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The docs' figures are of the seed 6151, which came after the last change. The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
+
+## What each step gave
+
+The first three were made together, so each shows the case that it was made for.
+
+| Step | Before | After |
+|---|---|---|
+| Dispersion grows with size by a fitted power, where it had grown in proportion above the largest class | A dispersion of five at 500 very uneven stations, seven earlier weeks: a change of 15% found in 1% | 78% |
+| With few labels, no pooled line is fitted through them | Four fares, one earlier week, counting noise: 79% found | 93% |
+| A total varies at least as its labels do | 80 stations that vary by 1.5% a week, one earlier week: the total listed in 39% | 1% |
+| The estimates are joined by their maximum, and not multiplied | Hangzhou, two earlier weeks, a move of 36%: 7% found | 100% |
+| A label is judged against the shift alone, and need only have moved by three deviations itself | Bikes, a move of 90%: 90.7% found | 95.2%, on another seed |
+| A given variance is trusted | Halves of Hangzhou through fits: a component listed in 3 of 24 | 0 of 24 |
+| Few labels borrow the finer mode's variation while there are at most three earlier weeks | The three kinds of `generate`, one earlier week: the total listed in 25, 29 and 44% | 5, 0 and 6% |
+| Beside a finer mode, the spread among labels counts only up to four times its variation | A fare's or station's 15% with one earlier week: 94.5% found | 100% |
+
+## Wrong guesses
+
+- **Multiplying the estimates** looked right, since it keeps each label's own unevenness, and it cut false alarms among uneven stations with one earlier week from 32% to 19%. But each factor has its own noise and its own growth with size. Hangzhou's busiest station got a deviation of 23% where its weeks differ by 7%.
+- **Taking days that are smoother than their variance for rows that are sums** is right for amounts, whose Σv² says nothing of such rows. A component's days are smooth because it is divided once a week, and the same rule shrank its variance: 0.9 deviations became 5.7.
+- **Days as replicates of a week** miss whatever lasts all week. Riders who come and go do, and with one earlier week only many labels can show it.
+- **Asking for the full threshold against both the shift and no change** lost every rise in a holiday week. Dropping the second test would list the stations that a fare's fall does not touch.
+- **Judging whole days by the other days alone** listed 2 of the 21 days that `anomalies` had listed in 17 weeks of bike trips. Christmas week has so many odd days that none stands out. A day that is off by 1.5 is therefore listed whatever its score.
+
+## What is left
+
+- With one earlier week, nothing can show a variation that only the fares have from week to week. The changes that are then listed are real, but ordinary.
+- The kind `lines` has single cards with many thousands of taps. When one comes or goes, its station's count really moves, by up to a factor of seven, and is listed. Sums by day and label cannot tell that one card did it.
+- Halves of two of Hangzhou's weeks get intervals that always hold. They allow for how the weeks differ, which both halves share.
+- A move of 18% in Hangzhou is found half the time against two weeks. Its last weeks lead up to the Spring Festival, and the stations' own changes there have a deviation of 3 to 5%.
+
+## `anomalies`
+
+It keeps its reading of inputs, outages and partial days, and judges by the same function. `scores.py`, the medians of periods and most of `closures.py` went ([the files](../experiments/scores-with-a-floor.md)). An earlier period's outages are no longer filled in by its model, and a mode that a list of outages names is summed apart, so that only the dark cells are left out.
+
+Closures needed three things that a comparison of cells lacks: runs of hours, the same hours of several days, and the other earlier days of a kind as more evidence. `benchmarks/anomalies.py` removes one station's day, of 30 trips or more, from 17 weeks of bike trips:
+
+| | Found of 95, with one earlier week | With four | Cells listed in the weeks as they were |
+|---|---|---|---|
+| `fe49e0b7`, which also asked the model | 93 | 94 | 9 and 9 |
+| The day against the same day | 84 | 92 | 8 and 10 |
+| And against all earlier days of its kind | ANOM |
+
+Those that are still missed lie on holidays and days of rain, or follow a day that had under 25 trips.
+
+A result of an earlier release, or a question by modes that its sums lack, still has only a model. A Poisson fit matches each label's total, so that much is an observed count, and a cell is listed only where the total bears it out.
