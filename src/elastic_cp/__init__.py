@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.administering import declare_folders, init_cluster, replace_ledger_host
     from elastic_cp.client.api.anomalies import anomalies
     from elastic_cp.client.api.assigning import assign
+    from elastic_cp.client.api.changes import changes
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.datasets import Dataset
     from elastic_cp.client.api.erasing import erase
@@ -54,6 +55,7 @@ _HOMES = {
     "Verification": "client.verify.verification",
     "assign": "client.api.assigning",
     "anomalies": "client.api.anomalies",
+    "changes": "client.api.changes",
     "declare_folders": "client.api.administering",
     "init_cluster": "client.api.administering",
     "replace_ledger_host": "client.api.administering",
@@ -93,6 +95,7 @@ __all__ = [
     "__version__",
     "anomalies",
     "assign",
+    "changes",
     "declare_folders",
     "erase",
     "expected",

@@ -166,7 +166,7 @@ def test_the_dates_of_another_column_are_not_the_inputs_calendar(fitted):
     assert listed(result, closed(second)) == {("Stop 03", 2)}
 
 
-def test_a_result_of_a_table_lists_no_error_of_its_model_and_can_be_given_that_table(cluster):
+def test_a_result_of_a_table_is_judged_by_its_sums_and_can_be_given_that_table(cluster):
     """Stop 03 is always quiet on Sundays, by too little to move its week's total."""
 
     def quiet(rows, weekday):
@@ -175,8 +175,26 @@ def test_a_result_of_a_table_lists_no_error_of_its_model_and_can_be_given_that_t
     before, now = quiet(taps(), 6), quiet(later(taps(seed=1)), 6)
     result = fit(before, 1, modes=BY_HOUR, cluster=cluster)
     assert listed(result, before) == listed(result, now, earlier=before) == set()
-    with pytest.warns(CellsLeftOut, match="--earlier"):
-        assert listed(result, now) == set()
-    assert listed(result, quiet(now, 2), earlier=before) == {("Stop 03", 2)}
+    assert listed(result, now) == set()
+    (found,) = anomalies(result, quiet(now, 2), BY)
+    assert found.expected == len(before) - len(closed(before))
+    assert listed(result, quiet(now, 2), earlier=before) == {tuple(found.labels.values())} == {("Stop 03", 2)}
     with pytest.raises(InputError, match="not the very input"):
         listed(result, now, earlier=now)
+
+
+def test_a_copy_without_hours_in_its_sums_has_its_days_counted(cluster, tmp_path):
+    copy = fit(rows := taps(), 1, modes=BY_HOUR, cluster=cluster).strip(tmp_path / "copy")
+    (found,) = anomalies(copy, closed(later(taps(seed=1))), BY)
+    assert found.expected == pytest.approx(len(rows) - len(closed(rows)))
+
+
+def test_erased_riders_are_no_fall(cluster):
+    """So many that the dataset's earlier week is no longer the result's input."""
+    rows, dataset = pd.concat([taps(), later(taps(seed=1))]), cluster.dataset("erased-anomalies")
+    rows.loc[rows["card"] < 60, "station"] = "Stop 03"
+    dataset.add(rows, modes=["card", "station", "time", "fare"], no_key=True)
+    result = fit(f"dataset:{dataset.name}", 2, modes=BY_HOUR, until="2025-03-09", cluster=cluster)
+    dataset.erase({"card": list(range(60))})
+    for by in (BY, ["station"]):
+        assert listed(result, f"dataset:{dataset.name}", by, since="2025-03-10", cluster=cluster) == set()

@@ -26,6 +26,7 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         results.verify,
         results.report,
         assigning.assign,
+        analysis.changes,
         results.anomalies,
         analysis.expected,
         analysis.score,

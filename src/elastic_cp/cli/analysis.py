@@ -104,6 +104,73 @@ def score(
         raise Exit(NOT_CONVERGED)
 
 
+@p.with_flags
+def changes(
+    result_dir: p.ResultDir,
+    by: Annotated[str, Option(metavar="MODE", help="A public mode, such as station, or component.")],
+    flags: p.InputFlags,
+    inputs: Annotated[
+        list[str] | None, Argument(metavar="[INPUT...]", help="Later rows. Default: the result's own sums.")
+    ] = None,
+    out: Annotated[
+        Path | None, Option(metavar="FILE", help="The table to write, as .csv or .parquet.")
+    ] = None,
+    read_alike: Annotated[
+        bool, Option("--read-alike", help="INPUT has the result's kinds of rows, whatever its filters.")
+    ] = False,
+    nodes: Annotated[int | None, Option(help="Of the local cluster that reads INPUT.")] = None,
+    cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
+    upload: p.Upload = None,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Compare the newest week's counts, or those of --since to --until, with the weeks before."""
+    from elastic_cp.client.api import changes as api
+
+    options = flags.options()
+    options["read_alike"] = read_alike
+    with warnings.catch_warnings(record=True) as notes, watching(cluster) as on_status:
+        table = api.changes(
+            result_dir,
+            inputs or None,
+            by=by,
+            out=out,
+            cluster=cluster,
+            nodes=nodes,
+            upload=upload,
+            stall_timeout=stall_timeout,
+            on_status=on_status,
+            **options,
+        )
+    for note in notes:
+        say(str(note.message))
+    after, before = (
+        table.schema.metadata[key.encode()].decode() for key in (api.AFTER_DATES, api.BEFORE_DATES)
+    )
+    if after:
+        say(f"{_span(after)} against the same weekdays of {_span(before)}")
+    if as_json:
+        return answer_json(table.to_pylist())
+    if not (listed := table.filter(table[api.LISTED]).to_pylist()):
+        return answer("nothing has changed by more than it ordinarily does")
+    forms = {"before": "{:,.1f}", "after": "{:,.0f}"} | dict.fromkeys(("change", "low", "high"), "{:+.1%}")
+    answer_table(
+        [by.upper(), *map(str.upper, forms)],
+        (
+            [
+                "(all together)" if row["label"] is None else row["label"],
+                *(None if row[name] is None else form.format(row[name]) for name, form in forms.items()),
+            ]
+            for row in listed
+        ),
+    )
+
+
+def _span(dates: str) -> str:
+    each = dates.split(",")
+    return f"{each[0]} to {each[-1]} ({len(each)} whole days)" if len(each) > 1 else dates
+
+
 def track(
     results: Annotated[list[str], Argument(metavar="RESULT_DIR...", help="The earliest first.")],
     out: Annotated[

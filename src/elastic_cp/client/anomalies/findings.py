@@ -52,10 +52,12 @@ def findings(
     inputs: Sequence[Margin | None],
     options: InputOptions,
     left_out: Doubts,
+    erased: float,
 ) -> list[Anomaly]:
     """Worst first. `inputs` has the margin of each result's own input, where that could be read.
 
     The margins are those of the `wider` question, and lack the rows of the labels in `left_out`.
+    The part `erased` of the earlier counts may be of riders whom the input lacks for that reason.
     """
     if not margin.sums.any():
         raise InputError("the input has no entries")
@@ -109,7 +111,7 @@ def findings(
         exposures.append(part * (length * votes)[:, None])
     exposure = np.stack(np.broadcast_arrays(*map(_narrowed, exposures)))
     sums = np.stack([own.cells for own in (now, *earlier)]) * (exposure > 0)
-    cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes))
+    cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), erased * due.sum())
     shape, asked_for = [len(axis.labels) for axis in axes], len(asked.modes)
     cells, axes = cells.over(shape, range(asked_for, len(axes))), axes[:asked_for]
     found = judged(asked, cells, shape[:asked_for], is_counted=all(own.is_counted for own in earlier))

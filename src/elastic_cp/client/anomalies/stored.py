@@ -17,7 +17,9 @@ from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, weekdays_o
 from elastic_cp.tensor.sums.tables import DAY, HOUR
 
 
-def stored(result: ResultFolder, asked: Question, axes: Sequence[Axis], model: Period) -> tuple[Period, Array] | None:
+def stored(
+    result: ResultFolder, asked: Question, axes: Sequence[Axis], model: Period
+) -> tuple[Period, Array] | None:
     """In the cells of its `model`, with the part of each that was observed. None if no table has them.
 
     Where the table lacks the hours and none are asked for, a day's count is spread as the model's is.

@@ -61,11 +61,12 @@ def anomalies(
 
     `data` is in any form that `fit` takes. It is read with the result's options, but for its period: here, or
     by the nodes of `cluster`, which must see it. Unless both have dates, it must be as long as the result's.
-    With `baselines`, which are results of more weeks, the median of all is expected. Days that `data` does
+    With `baselines`, which are results of more weeks, the mean of all is expected. Days that `data` does
     not cover are named in a `DaysLeftOut` warning.
 
     Each result's own input is read too, and `earlier` gives it where it was a table or has moved. Without it,
-    cells that may be the model's own errors are counted in a `CellsLeftOut` warning.
+    the sums that the result carries are used. Where it has none, a `CellsLeftOut` warning counts the cells
+    that only its model could judge.
 
     A result whose rows were chosen otherwise than those of `data` is refused, unless you say `read_alike`.
     """
@@ -111,7 +112,7 @@ def anomalies(
             for each in results
         ]
         if earlier is not None and isinstance(tried[0], str):
-            raise InputError(f"{refusal}: {tried[0]}; without --earlier the model alone judges")
+            raise InputError(f"{refusal}: {tried[0]}; without --earlier the result's own sums judge")
         own_rows = [each if isinstance(each, Rows) else None for each in tried]
         later = Rows(reading, margin, partial(_summed_again, result, paths, summed, cluster), paths)
         alike, inputs = [], []
@@ -119,7 +120,21 @@ def anomalies(
             if read_alike or is_read_alike(each, own, result, later, options, asked.modes):
                 alike.append(each)
                 inputs.append(own.margin if own else None)
-        return findings(asked, summed, margin, alike, inputs, options, left_out)
+        erased = max(
+            0.0 if own else _erased_since(each, paths, cluster)
+            for each, own in zip(alike, inputs, strict=True)
+        )
+        return findings(asked, summed, margin, alike, inputs, options, left_out, erased)
+
+
+def _erased_since(result: ResultFolder, paths: list[str], cluster: Cluster | None) -> float:
+    """At most this part of what it counted has since been erased from the dataset that is read."""
+    summary, read = result.summary, result.summary.dataset
+    if not (read and cluster and dataset_in(paths) == read.name):
+        return 0.0
+    return max(0, cluster.dataset(read.name).show().erased_rows - read.erased_rows.rows) / (
+        summary.nnz + summary.repeats
+    )
 
 
 def _summed_again(

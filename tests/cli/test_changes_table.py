@@ -1,0 +1,117 @@
+"""`changes`: the newest week's observed counts against the weeks before, as a table."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import InputError, changes, fit
+from tests.cli.alike_weeks import MODES, Outage, at, period, week
+from tests.cli.running import run, run_json
+
+COLUMNS = ["label", "before", "after", "change", "low", "high", "listed"]
+BUSIEST = "Stop 00"
+
+
+def thinned(taps, is_hit, share=0.3):
+    return taps[~is_hit | (np.random.default_rng(0).random(len(taps)) >= share)]
+
+
+def listed(table):
+    return {row["label"]: row["change"] for row in table.to_pylist() if row["listed"]}
+
+
+@pytest.fixture(scope="module")
+def earlier(cluster):
+    return fit(pd.concat(map(week, range(3))), 3, modes=MODES, cluster=cluster)
+
+
+def test_a_window_gives_its_newest_week_against_the_rest_without_input(cluster, earlier, tmp_path):
+    before, last = pd.concat(map(week, (1, 2))), thinned(taps := week(3), taps.station == BUSIEST)
+    result = fit(pd.concat([before, last]), warm_start=earlier, cluster=cluster)
+    done = run("changes", result.path, "--by", "station", "--out", tmp_path / "changes.csv")
+    assert "2025-03-24 to 2025-03-30" in done.stderr and "2025-03-10 to 2025-03-23" in done.stderr
+    assert BUSIEST in done.stdout and "Stop 01" not in done.stdout
+    table = pd.read_csv(tmp_path / "changes.csv")
+    assert list(table) == COLUMNS and table.label[table.listed].tolist() == [BUSIEST]
+    table = table.set_index("label")
+    assert table.after.to_dict() == last.station.value_counts().to_dict()
+    assert table.before.to_dict() == (before.station.value_counts() / 2).to_dict()
+    assert table.low[BUSIEST] < -0.3 < table.high[BUSIEST] < -0.2
+    assert run_json("changes", result.path, "--by", "station") == changes(result, by="station").to_pylist()
+    assert not listed(changes(result, by="station", **period(14)))
+
+
+@pytest.mark.parametrize("named", [{}, period(21)])
+def test_later_input_is_compared_with_the_results_weeks(cluster, earlier, tmp_path, named):
+    taps = week(3)
+    rows = pd.concat([*[week(2)] * bool(named), taps[taps.station != BUSIEST]])
+    jobs = len(cluster.jobs())
+    table = changes(earlier, rows, by="station", cluster=cluster, out=tmp_path / "changes.parquet", **named)
+    assert listed(table) == {BUSIEST: -1} and len(cluster.jobs()) == jobs
+    assert table["before"][0].as_py() == sum((week(n).station == BUSIEST).sum() for n in range(3)) / 3
+    assert pd.read_parquet(tmp_path / "changes.parquet").equals(table.to_pandas())
+
+
+def test_the_command_reads_input_without_a_cluster_and_from_a_stripped_copy(earlier, tmp_path):
+    thinned(taps := week(3), taps.fare == "student").to_parquet(tmp_path / "taps.parquet")
+    copy = earlier.strip(tmp_path / "copy")
+    rows = run_json("changes", copy.path, tmp_path / "taps.parquet", "--by", "fare")
+    assert [(row["label"], round(row["change"], 1)) for row in rows if row["listed"]] == [("student", -0.3)]
+
+
+def test_a_component_that_loses_riders_is_listed_alone(cluster, earlier):
+    taps = thinned(taps := week(3), taps.card.str[1:].astype(int) % 3 == 0)
+    own = earlier.matrix("station")[earlier.labels("station").to_pylist().index(BUSIEST)].argmax()
+    found = listed(changes(earlier, taps, by="component", cluster=cluster))
+    assert found == {f"c{own}": pytest.approx(-0.3, abs=0.03)}
+
+
+@pytest.mark.parametrize("by", ["station", "component", "hour-of-week"])
+def test_rain_is_one_row_without_a_label(cluster, earlier, by):
+    found = listed(changes(earlier, week(3).sample(frac=0.8, random_state=0), by=by, cluster=cluster))
+    assert found == {None: pytest.approx(-0.2, abs=0.02)}
+
+
+def test_new_cards_without_habits_are_no_growth_of_any_component(cluster, earlier):
+    taps, random = week(3), np.random.default_rng(0)
+    thin = pd.DataFrame({name: random.choice(taps[name], 4500) for name in taps})
+    thin["card"] = [f"N{number % 3000}" for number in range(len(thin))]
+    assert listed(changes(earlier, pd.concat([taps, thin]), by="component", cluster=cluster)).keys() == {None}
+
+
+def test_days_and_hours_have_the_results_labels(cluster, earlier):
+    rows = Outage(None, at(23, 8), at(23, 10)).taken_from(week(3))
+    result = fit(rows, warm_start=earlier, cluster=cluster)
+    assert listed(changes(result, by="hour-of-week")) == {"56": -1, "57": -1}
+    assert listed(changes(result, by="weekday")).keys() == {"2"}
+    assert listed(changes(result, by="hour")).keys() == {"8", "9"}
+
+
+def test_a_dark_station_has_no_figures_and_moves_no_fare(cluster, earlier):
+    outage = Outage(BUSIEST, at(21), at(28))
+    asked = {"data": outage.taken_from(week(3)), "unknown": outage.listed, "cluster": cluster, **period(21)}
+    with pytest.warns(UserWarning, match="cannot tell for 1 of the labels"):
+        table = changes(earlier, by="station", **asked)
+    assert not listed(table) and table.to_pandas().set_index("label").loc[BUSIEST, COLUMNS[1:-1]].isna().all()
+    assert not listed(changes(earlier, by="fare", **asked))
+
+
+def test_private_labels_stay_private(cluster, earlier):
+    with pytest.raises(InputError, match="private"):
+        changes(earlier, by="card")
+    taps = week(3)
+    home = taps[:300].assign(card="C1", station="12 Elm Row")
+    with pytest.warns(UserWarning, match="leaves out 1 of the labels of station"):
+        table = changes(earlier, pd.concat([taps, home]), by="station", cluster=cluster)
+    assert len(table) == 18 and "Elm" not in str(table.to_pylist())
+
+
+def test_what_cannot_be_told_is_refused_with_what_is_needed(cluster, earlier):
+    with pytest.raises(InputError, match="fit two weeks or more"):
+        changes(fit(week(0), 1, modes=MODES, cluster=cluster), by="station")
+    with pytest.raises(InputError, match="read differently"):
+        changes(earlier, week(3), by="station", where="fare=pass", cluster=cluster)
+    with pytest.raises(InputError, match="component or one public mode"):
+        changes(earlier, by="line")
+    with pytest.raises(InputError, match="--closed is for reading INPUT"):
+        changes(earlier, by="fare", closed=["sun"])
