@@ -198,3 +198,10 @@ def test_erased_riders_are_no_fall(cluster):
     dataset.erase({"card": list(range(60))})
     for by in (BY, ["station"]):
         assert listed(result, f"dataset:{dataset.name}", by, since="2025-03-10", cluster=cluster) == set()
+
+
+def test_rows_that_lack_their_fare_are_no_fall(cluster):
+    result, rows = fit(taps(), 2, modes=BY_HOUR, drop_incomplete=True, cluster=cluster), later(taps(seed=1))
+    lacking = rows.assign(fare=rows["fare"].astype("Int64").where(rows.index.isin(closed(rows).index)))
+    assert listed(result, lacking) == listed(result, lacking, ["station"]) == set()
+    assert listed(result, closed(rows)) == {("Stop 03", 2)}

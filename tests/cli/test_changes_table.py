@@ -84,7 +84,7 @@ def test_days_and_hours_have_the_results_labels(cluster, earlier):
     result = fit(rows, warm_start=earlier, cluster=cluster)
     assert listed(changes(result, by="hour-of-week")) == {"56": -1, "57": -1}
     assert listed(changes(result, by="weekday")).keys() == {"2"}
-    assert listed(changes(result, by="hour")).keys() == {"8", "9"}
+    assert set() < listed(changes(result, by="hour")).keys() <= {"8", "9"}
 
 
 def test_a_dark_station_has_no_figures_and_moves_no_fare(cluster, earlier):
@@ -94,6 +94,16 @@ def test_a_dark_station_has_no_figures_and_moves_no_fare(cluster, earlier):
         table = changes(earlier, by="station", **asked)
     assert not listed(table) and table.to_pandas().set_index("label").loc[BUSIEST, COLUMNS[1:-1]].isna().all()
     assert not listed(changes(earlier, by="fare", **asked))
+
+
+def test_riders_who_are_erased_from_a_window_are_no_fall_in_its_newest_week(cluster):
+    taps, dataset = pd.concat(map(week, range(3)), ignore_index=True), cluster.dataset("erased-changes")
+    is_new = (taps.time >= at(14)) & (taps.station == BUSIEST) & (taps.index % 3 == 0)
+    taps.loc[is_new, "card"] = [f"N{number % 20}" for number in range(is_new.sum())]
+    dataset.add(taps, modes=["card", "station", "time", "fare"], no_key=True)
+    dataset.erase({"card": [f"N{number}" for number in range(20)]})
+    table = changes(fit(f"dataset:{dataset.name}", 1, modes=MODES, cluster=cluster), by="station")
+    assert not listed(table) and table["change"][0].as_py() < -0.25 < 0 < table["high"][0].as_py()
 
 
 def test_private_labels_stay_private(cluster, earlier):

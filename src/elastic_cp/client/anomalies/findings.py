@@ -26,7 +26,9 @@ from elastic_cp.client.results.observed import Doubts, doubts_of
 from elastic_cp.client.results.withheld import may_be_withheld
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
+from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions
 
@@ -111,9 +113,12 @@ def findings(
         exposures.append(part * (length * votes)[:, None])
     exposure = np.stack(np.broadcast_arrays(*map(_narrowed, exposures)))
     sums = np.stack([own.cells for own in (now, *earlier)]) * (exposure > 0)
-    cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), erased * due.sum())
+    more = _incomplete(margin) - _incomplete_before(results, margin)
+    lost, gained = max(more, 0) + erased * due.sum(), max(-more, 0)
+    cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), lost, gained)
     shape, asked_for = [len(axis.labels) for axis in axes], len(asked.modes)
     cells, axes = cells.over(shape, range(asked_for, len(axes))), axes[:asked_for]
+    cells = cells if all(own.has_counted_hours for own in earlier) else cells.summed(-1)
     found = judged(asked, cells, shape[:asked_for], is_counted=all(own.is_counted for own in earlier))
 
     _name_the_doubts(found)
@@ -138,6 +143,26 @@ def findings(
             Anomaly({name: named[name] for name in asked.by}, observed, usual, float(found.scores[cell]))
         )
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
+
+
+def _incomplete(margin: Margin) -> float:
+    """The amount in its rows that were dropped for an empty cell."""
+    rows = sum(own.rows for _, own in margin.days)
+    return _rows_in(incomplete.of(margin.seen)) * (margin.sums.sum() / rows if rows else 1.0)
+
+
+def _incomplete_before(results: Sequence[ResultFolder], later: Margin) -> float:
+    """The same of the earlier periods, for as many days."""
+    amounts = []
+    for own in (each.summary for each in results):
+        scale = len(later.days) / len(own.dates) if later.days and own.dates else 1.0
+        mean = (own.total or 0.0) / (own.nnz + own.repeats)
+        amounts.append(_rows_in(own.incomplete or Incomplete()) * mean * scale)
+    return float(np.mean(amounts))
+
+
+def _rows_in(rows: Incomplete) -> int:
+    return rows.undated + sum(rows.by_day.values())
 
 
 def _withheld(result: ResultFolder, axes: Sequence[Axis], now: Period) -> Array:

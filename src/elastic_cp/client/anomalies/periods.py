@@ -68,6 +68,8 @@ class Period:
     """How many of each it had, or 0 where that is not known."""
     is_counted: bool = True
     has_true_hours: bool = True
+    has_counted_hours: bool = True
+    """False where its days are counted, and only spread over their hours."""
 
 
 def cells_of(margin: Margin, axes: Sequence[Axis], clock: Clock | None) -> Array:

@@ -34,8 +34,7 @@ def stored(
         for axis in axes
     ]
     names += [DAY] * bool(clock)
-    has_hours = model.cells.shape[2] > 1
-    table = sums.table(*names, HOUR) if has_hours else None
+    table = sums.table(*names, HOUR) if model.cells.shape[2] > 1 else None
     if table is None and (asked.is_by_hour or (table := sums.table(*names)) is None):
         return None
     places = [
@@ -56,7 +55,7 @@ def stored(
     is_unknown = np.zeros(table.values.shape, bool) if table.unknown is None else table.unknown
     cells, dark = folded(table.values * ~is_unknown), folded(is_unknown)
     days = np.bincount(places[len(axes)], minlength=DAYS_A_WEEK)[:, None] if clock else np.ones((1, 1))
-    if cells.shape != model.cells.shape:
+    if not (has_hours := cells.shape == model.cells.shape):
         cells = cells * (hours := model.cells + 1e-9) / hours.sum(axis=2, keepdims=True)
     part = (days - dark).clip(0) / (np.maximum(model.weekdays, 1)[:, None] if clock else 1)
-    return dataclasses.replace(model, cells=cells, is_counted=True), part
+    return dataclasses.replace(model, cells=cells, is_counted=True, has_counted_hours=has_hours), part

@@ -26,7 +26,7 @@ class Period(msgspec.Struct, frozen=True):
     reading: Mapping[str, str] = {}
     """A digest of each option that chose the rows, as `results.readings.reading_of` gives them."""
     incomplete: Mapping[date, float] = {}
-    """By date, the amount in rows that were dropped for an empty cell. It may have been any label's."""
+    """By date, the amount in rows that were dropped for an empty cell, or erased. It may be any label's."""
     undated: float = 0.0
     """The amount in such rows that have no date. All of it may be of any one week."""
     uncounted: tuple[date, ...] = ()

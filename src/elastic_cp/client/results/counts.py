@@ -147,7 +147,7 @@ def counted(result: ResultFolder, since: date | None = None, until: date | None 
         raise CannotTell(_why_no_past(summary))
     if origin and earlier and not own.period.dates:
         _require_like_lengths(summary, origin)
-    sides = sides_of(own, earlier, since, until)
+    sides = sides_of(own if earlier else _with_erased_days(own, summary), earlier, since, until)
     found = Counted(sides, _blended(result, sides), _worth(summary))
     if origin and len(sides.periods) > 1:
         require_read_alike(found, origin.read_differently, origin.unchecked)
@@ -241,6 +241,14 @@ def _handed_on(result: ResultFolder, origin: Origin) -> Observed | None:
         return None
     period = _period(sums, origin.incomplete, _mean_value(result.summary))
     return _with_erased(Observed(sums, period), origin.dataset, result.summary)
+
+
+def _with_erased_days(own: Observed, summary: Summary) -> Observed:
+    """Within one window, erased riders may have travelled more in its newest week than before."""
+    lost = dict(own.period.incomplete)
+    for day, rows in summary.dataset.erased_rows.by_day.items() if summary.dataset else ():
+        lost[date_of(day)] = lost.get(date_of(day), 0) + rows * _mean_value(summary)
+    return own._replace(period=replace(own.period, incomplete=lost))
 
 
 def _with_erased(earlier: Observed, read: DatasetVersion | None, later: Summary) -> Observed:
