@@ -125,6 +125,24 @@ def test_by_a_column_names_and_adds_count_for_nothing(add, dataset, cluster, tmp
         add(tmp_path / "a.csv", order="added")
 
 
+@pytest.mark.parametrize("order", ["name", "version"])
+@pytest.mark.parametrize("empty", ["station", "time"])
+def test_a_row_with_an_empty_cell_takes_back_no_correction_unasked(dataset, cluster, tmp_path, empty, order):
+    def add(name, rows, version, **options):
+        path = write(tmp_path / name, [row | {"version": version} for row in rows])
+        return dataset.add(path, modes=STORED, key=KEY, order=order, drop_incomplete=True, **options)
+
+    flawed = [row | {empty: None} for row in taps(0)[:50]] + taps(0)[50:]
+    add("1.csv", flawed, 1)
+    add("2.csv", flawed[::-1], 1)
+    add("3.csv", taps(0)[:50], 2)
+    if order == "name":
+        with pytest.raises(InputError, match=f"has 50 rows .*{REVERTS}"):
+            add("4.parquet", flawed, 1)
+    add("4.parquet", flawed, 1, reverts=False if order == "name" else None)
+    assert inspect(dataset, cluster=cluster).rows == 200
+
+
 @pytest.mark.parametrize("new", ["v2", "w/deep"])
 def test_a_move_of_deleted_files_can_be_declared(add, tmp_path, new):
     add(write(tmp_path / "v1/5.csv", CORRECTIONS + taps(1)))

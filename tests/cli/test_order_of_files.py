@@ -91,3 +91,9 @@ def test_an_order_that_cannot_be_followed_is_refused(tmp_path, options, second, 
         write(tmp_path / f"{name}.csv", [row | {"updated": cell} for row in taps(0)])
     with pytest.raises(InputError, match=words):
         inspect(tmp_path, modes=FITTED, **options)
+
+
+def test_a_column_of_small_versions_is_not_taken_for_counts(tmp_path):
+    rows = [row | {"time": row["time"].date(), "version": 1 + at % 3} for at, row in enumerate(taps(0))]
+    write(tmp_path / "a.parquet", rows)
+    assert inspect(tmp_path, modes=["card", "station", "time"], key=KEY, order="version").rows == 200

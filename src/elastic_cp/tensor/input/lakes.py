@@ -54,10 +54,10 @@ def check_snapshot(schema: pa.Schema, options: InputOptions) -> None:
             f"{table}: a dataset cannot tell which rows of this table it has, or follow its deletes; "
             "fit the table itself, or add its new rows as files or as a frame in Python"
         )
-    if options.key and not options.order_column:
+    if options.key:
         raise InputError(
             f"{table}: its rows have no order, so --key cannot tell which of two is the last; "
-            "say --order COLUMN, merge them in the table, or fit a sorted frame of it in Python"
+            "merge them in the table, or fit a sorted frame of it in Python"
         )
 
 

@@ -57,6 +57,7 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
     """Where `--modes` leaves columns out. `sample` has at least the fitted ones."""
     kinds = {name: kind for name, kind in table.types.items() if not pa.types.is_nested(kind)}
     unfitted = [name for name in kinds if name not in fitted and name in table.stored.types]
+    unfitted = [name for name in unfitted if name.lower() != (options.order_column or "").lower()]
     is_timed = any(_holds_exact_times(sample[name]) for name in fitted)  # Then no rows were grouped.
     possible = [
         name
