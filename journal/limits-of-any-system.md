@@ -11,7 +11,7 @@
 An entry needs an argument to join that table: two situations with the same bytes, of which one is sound, or a resource that is not there. HDFS and Ceph also lose a file whose holders all go first, and find damage only by reading. Spark reads what is listed, and counts rows.
 
 **What the new tests found.** The test of lost notes ends by making one copy sound again, and the add then stayed stalled for the 300 s that it waited. The promise is a minute. A node remembered that its copy was damaged, and only a scrub, 12 hours later, or a restart read it again. An older test had passed since it mended the copy within 20 s, before the leader's one attempt at piecing the copies together.
-A node now reads a copy that it has found damaged again every 45 s, until it is sound, rewritten or gone. That costs nothing in the usual case, since the repair rewrites a damaged copy soon after it is found. Having the stalled job ask for scrubs was the other option; it would need the checksums of a dataset's files in the coordinator's wait, and would not help a dataset without a job.
+A node now reads a damaged copy again when it is asked for its files, as a stalled job asks every few seconds, but at most every 45 s. A first version did so in a task of its own, which the simulator rightly called a leak on an idle node. It costs nothing in the usual case, since the repair rewrites a damaged copy soon after it is found. Having the stalled job ask for scrubs was the other option; it would need the checksums of a dataset's files in the coordinator's wait.
 
 **A wrong guess.** We expected a new version within 30 s after a slow holder had recovered. But a job trains for ten times its last save's duration, up to two minutes, and that save had taken 15 s.
 

@@ -211,10 +211,10 @@ async def test_input_is_not_called_missing_while_a_listing_hangs(world):
 
 
 def test_an_export_gets_round_a_node_whose_view_of_the_result_folder_hangs(monkeypatch):
-    world, files, waiting = World(0, 4, 1), {}, []
+    world, files, waiting, hung = World(0, 4, 1), {}, [], {"m1"}
 
     def write_staged(staging, path, data):
-        if (place := world.place(asyncio.get_running_loop().name)).machine == "m1":
+        if (place := world.place(asyncio.get_running_loop().name)).machine in hung:
             place.threads.hold(waiting)
         else:
             files[path] = bytes(data)
@@ -229,6 +229,7 @@ def test_an_export_gets_round_a_node_whose_view_of_the_result_folder_hangs(monke
             files.clear()
             world.checker.exported(job, await exporting.export(world.control, job, None, destination), files)
             assert waiting and world.now - began < allowed_s
+        hung.clear()
         for end in waiting:
             end()
 
