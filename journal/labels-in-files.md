@@ -34,6 +34,9 @@ The migration moves a dataset's lists under a claim, without a new version. It r
 | "Too large for the cluster" comes when the disks are full, so its message was lost. | `tests/simulation/test_machine_faults.py` | It stays in the ledger. |
 | A backup's ledger can name the lists of a change that ends before the nodes are copied. The restored job would stall. | Reading | `keep-files` keeps jobs' lists too. |
 | An erasure that was cancelled during its upload named a file of which a copy had been swept. | One of 300 fresh seeds with a filter | A change that is given up names no lists. |
+| With one zone down, lists and quotes were saved in the other before the job had said so. | Seven of 250 fresh seeds with zones | The job says it first. |
+| A holder came back with an old disk while the client waited for the second copy. | One of those seeds | Both holders are probed after the save, and it is repeated if one has restarted. |
+| A paused leader's migration left a file that no sweep took. | The migration's test, with a pause | Such folders are spared only until the record is bare. |
 
 The shifted timing also exposed [an older bug](bugs/a-deposed-leader-overwrote-a-record.md).
 

@@ -14,6 +14,7 @@ from elastic_cp.protocol.access.windows import with_lists
 from elastic_cp.protocol.core import label_files, packing, registry
 from elastic_cp.protocol.core.records import HOLD_S, Inputs, JobRecord
 from elastic_cp.protocol.storage import small_files
+from elastic_cp.protocol.storage.messages import Put
 from tests.simulation import users
 from tests.simulation.__main__ import run_seed
 from tests.simulation.checkers import Violation
@@ -54,6 +55,38 @@ def test_no_promise_is_broken_with_a_filter(story):
 def test_random_faults_break_no_promise_with_a_filter(first):
     results = (run_seed(seed, datasets=True) for seed in range(first, first + 10))
     assert {seed: failure for seed, _, _, failure in results if failure} == {}
+
+
+def test_a_copy_that_is_lost_before_the_second_is_made_does_not_count():
+    async def story(world, taps):
+        delays = iter([0.0, 3.0])
+        world.wires.delays.append(lambda flight: flight.kind == "Put" and next(delays, 0.0))
+        adding = asyncio.create_task(taps.add(list(taps.feed.files)))
+        first = (await world.when(lambda seen: seen.what == "write" and "/lists" in seen.name)).place
+        await asyncio.sleep(0.5)
+        first.kill()
+        first.platter.become(
+            {name: own for name, own in first.platter.files.items() if "/lists-" not in name}
+        )
+        first.start()
+        await finished(world, await adding)
+
+    play(story)
+
+
+def test_a_job_says_that_its_lists_and_quotes_are_in_one_zone():
+    async def story(world, taps):
+        away = [place for place in world.places if world.zones[place.machine] == "b"]
+        for place in away:
+            place.kill()
+        await asyncio.sleep(20)
+        for job in (await taps.fit(), await taps.fit(since=date(2026, 1, 1))):
+            await users.until(world, lambda job=job: world.records[job].ended)
+            assert any("only a can be used" in event.text for event in world.records[job].events)
+        for place in away:
+            place.start()
+
+    play(story, side_by_side("aaab"))
 
 
 def test_lost_copies_are_replaced():
@@ -249,11 +282,14 @@ def test_a_filter_that_reaches_the_ledger_is_caught(monkeypatch):
         play(lambda *_: asyncio.sleep(0))
 
 
-def test_lists_that_are_saved_on_one_machine_are_caught(plant):
-    @plant(small_files, "save")
-    async def on_one(save, caller, members, name, data):
+def test_lists_that_are_saved_on_one_machine_are_caught(monkeypatch):
+    save = small_files.save
+
+    async def on_one(caller, members, name, data, **_):
         class ToOne:
-            def call(self, _, put):
+            def call(self, address, put):
+                if not isinstance(put, Put):
+                    return caller.call(address, put)
                 return caller.call(node.address, replace(put, incarnation=node.incarnation))
 
         node = members.usable()[0]
@@ -262,5 +298,6 @@ def test_lists_that_are_saved_on_one_machine_are_caught(plant):
     async def story(world, taps):
         await finished(world, await taps.fit())
 
+    monkeypatch.setattr(small_files, "save", on_one)
     with pytest.raises(Violation, match="P1: a job's file of lists is committed, and was never durable"):
         play(story)

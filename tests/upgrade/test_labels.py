@@ -1,6 +1,7 @@
 """A release keeps filters, lists and refusals in its ledger. They move into files, and mean the same."""
 
 import json
+import re
 import sqlite3
 import zlib
 from contextlib import closing
@@ -9,7 +10,6 @@ import pandas as pd
 import pytest
 
 from elastic_cp import Cluster, fit
-from elastic_cp.tensor.source import Filter
 from tests.cli.running import run
 from tests.cluster.waiting import eventually
 
@@ -26,8 +26,9 @@ def values_in(folder):
 
 
 def has_labels(folder):
-    needles = [b"RIDER-", Filter.packed([CARDS[0]], False).encode(), b"eF4", b"eF5", b"eF6", b"eF7"]
-    return any(len(value) > 15_000 or any(own in value for own in needles) for value in values_in(folder))
+    """A list in a record is longer than `filed`, and a long one has keys of its own."""
+    listed = re.compile(b"RIDER-|\xa6(packed|listed)[\xa6-\xbf\xd9-\xdb]|[A-Za-z0-9+/]{4000}")
+    return any(map(listed.search, values_in(folder)))
 
 
 def test_labels_leave_the_ledger_and_keep_their_meaning(release, tmp_path):

@@ -18,7 +18,7 @@ from elastic_cp.protocol.core.tasks import Scope, first, now
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.jobs.messages import NodeStatus
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S, RollCall
-from elastic_cp.protocol.storage import pieces
+from elastic_cp.protocol.storage import pieces, small_files
 from elastic_cp.protocol.storage.messages import Keeper, Put
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -88,15 +88,23 @@ class Uploader:
 
     async def send_lists(self, job: str, spec: Spec) -> Folder:
         path = f"{job}/{label_files.folder_name(label_files.LISTS, spec)}"
-        return Folder(path, (await self._send(f"{path}/0", label_files.pack(label_files.JobLists.of(spec))),))
+        data = label_files.pack(label_files.JobLists.of(spec))
+        while True:
+            having: list[Member] = []
+            stored = await self._send(f"{path}/0", data, having)
+            if await small_files.are_unchanged(
+                self._network, [own for own in having if own.id in stored.holders]
+            ):
+                return Folder(path, (stored,))
 
-    async def _send(self, name: str, data: Array) -> Stored:
+    async def _send(self, name: str, data: Array, having: list[Member] | None = None) -> Stored:
+        """`having` gets the nodes that have taken it."""
         turn, stall = self._start + self._sent_bytes // BYTES_A_TURN, _Stall()
         self._sent_bytes += min(len(data), BYTES_A_TURN)
         checksum = packing.checksum(data)
         if not await self._presumed_alive() and not self._sent_any:
             raise ElasticError("no node of the cluster is running")
-        having: list[Member] = []
+        having = [] if having is None else having
         patience_s = ABSENCE_S if (timeout_s := self._stall_timeout_s) is None else timeout_s
         while True:
             no_room: set[str] = set()

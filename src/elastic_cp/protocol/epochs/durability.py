@@ -27,20 +27,6 @@ MOST_TRIED = 8
 """Machines, for one file, beside the keepers of the node that saved it."""
 FILES_AT_ONCE = 256
 
-_ZONES = "zones: "
-_SPREAD = f"{_ZONES}files are saved in two again"
-
-
-async def note_zones(view: View, zone: str) -> None:
-    """Before the job saves anything within this one zone, and with "" when it no longer has to."""
-    writer = view.writer
-    if only_zone(view.cluster.members.known()):
-        return
-    text = f"{_ZONES}only {zone} can be used, so files are saved within it" if zone else _SPREAD
-    said = [_SPREAD, *(event.text for event in writer.record.events if event.text.startswith(_ZONES))]
-    if text != said[-1]:
-        await writer.write(lambda record: writer.noted(record, text))
-
 
 def can_be_raised(view: View) -> bool:
     """Whether nodes have come up in this epoch that could keep a third copy, or one in a second zone."""
@@ -114,7 +100,7 @@ class NewFiles:
         if not self.are_saved():
             raise Recover("a second zone can be used again, and has not taken its copies")
         if zone := only_zone(self._members.usable()):
-            await note_zones(self._view, zone)
+            await self._view.writer.note_zones(zone)
         if self._view.is_insured and (short := self._wanting(self._files)):
             asked, holders = self._sent_to[short[0]] | self._tried[short[0]], self._holders[short[0]]
             if without := sorted(asked - {node.machine for node in holders}):

@@ -2,12 +2,10 @@
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import label_files, packing
+from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.label_files import JobLists
 from elastic_cp.protocol.core.records import Spec
-from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import Stall, View, some
-from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.source import InputOptions
 
@@ -34,12 +32,9 @@ async def save(view: View, spec: Spec, said: InputOptions, dataset: InputOptions
     writer, cluster, lists = view.writer, view.cluster, JobLists.of(spec, said, dataset)
     folder = writer.record.lists if lists else None
     if lists and not (folder and writer.lists[folder.path] == lists):
-        path = packing.folder_path(
-            view.epoch, packing.LAST_STEP, label_files.folder_name(label_files.LISTS, spec)
-        )
         data = await cluster.host.threads.quick(lambda: label_files.pack(lists))
-        folder = Folder(path, (await small_files.save(cluster.peers, cluster.members, f"{path}/0", data),))
-        writer.lists[path] = lists
+        folder = await writer.save_file(label_files.LISTS, data)
+        writer.lists[folder.path] = lists
     if (folder, bare := label_files.bare_spec(spec)) != (writer.record.lists, writer.record.spec):
         await writer.write(
             lambda record: replace(record, spec=bare, said=label_files.bare(said), lists=folder)

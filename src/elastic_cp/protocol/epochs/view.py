@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import label_files, packing, placement, tree
 from elastic_cp.protocol.core.forwarding import Downward, Forwarder
 from elastic_cp.protocol.core.label_files import JobLists
@@ -28,7 +29,7 @@ from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, beside, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.core.watched_disk import DiskWait, GetDiskWait
-from elastic_cp.protocol.core.zones import Topology
+from elastic_cp.protocol.core.zones import Topology, only_zone
 from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
@@ -47,6 +48,9 @@ SILENT_DISK_S = 2.5
 
 QUEUE_PHASE = "queue"
 """Time spent in it is not the job's."""
+
+_ZONES = "zones: "
+_SPREAD = f"{_ZONES}files are saved in two again"
 
 OBSTACLE, SILENT_LEDGER = "obstacle", "silent ledger"
 """What can stall a job within an epoch."""
@@ -234,6 +238,28 @@ class JobWriter:
         noting = await self.quoting([(text, f"{state}: {quote}")], failure=failure) if quote else note
         await self.write(lambda record: noting(replace(record, state=state, reason=reason)))
 
+    async def note_zones(self, zone: str) -> None:
+        """Before the job commits anything within this one zone, and with "" when it no longer has to."""
+        if only_zone(self._cluster.members.known()):
+            return
+        text = f"{_ZONES}only {zone} can be used, so files are saved within it" if zone else _SPREAD
+        said = [_SPREAD, *(event.text for event in self.record.events if event.text.startswith(_ZONES))]
+        if text != said[-1]:
+            await self.write(lambda record: self.noted(record, text))
+
+    async def save_file(self, kind: str, data: Array, *, one_will_do: bool = False) -> Folder:
+        """Of lists or quotes, for a write of this epoch."""
+        cluster, record = self._cluster, self.record
+        assert record.spec is not None
+        name = label_files.folder_name(kind, record.spec)
+        path = packing.folder_path(Epoch(record.id, record.epoch), packing.LAST_STEP, name)
+        file = await small_files.save(
+            cluster.peers, cluster.members, f"{path}/0", data, one_will_do=one_will_do
+        )
+        if zone := only_zone([node for node in cluster.members.known() if node.id in file.holders]):
+            await self.note_zones(zone)
+        return Folder(path, (file,))
+
     async def quoting(
         self, texts: Sequence[tuple[str, str]], *, failure: bool = False
     ) -> Callable[[JobRecord], JobRecord]:
@@ -241,16 +267,11 @@ class JobWriter:
 
         A full disk must not keep a job from failing, so then the summaries stay alone.
         """
-        cluster, mine, saved = self._cluster, self.record, []
-        if texts and mine.spec:
-            name = label_files.folder_name(label_files.QUOTES, mine.spec)
-            path = packing.folder_path(Epoch(mine.id, mine.epoch), packing.LAST_STEP, name)
+        saved: list[Folder] = []
+        if texts:
             data = label_files.pack([encodable(whole) for _, whole in texts])
             with contextlib.suppress(Refused):
-                file = await small_files.save(
-                    cluster.peers, cluster.members, f"{path}/0", data, one_will_do=True
-                )
-                saved.append(Folder(path, (file,)))
+                saved.append(await self.save_file(label_files.QUOTES, data, one_will_do=True))
 
         def change(record: JobRecord) -> JobRecord:
             record = replace(record, quotes=(*record.quotes, *saved))

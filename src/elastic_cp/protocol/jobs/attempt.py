@@ -109,7 +109,7 @@ class Attempt:
 
     async def _fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
-        await durability.note_zones(view, view.topology.only_zone)
+        await writer.note_zones(view.topology.only_zone)
         await view.cluster.last_copies.give_way()
         if self._changing:
             async with self._past_blind_machines():

@@ -39,7 +39,8 @@ log = logging.getLogger(__name__)
 
 def retention(record: JobRecord) -> Retention:
     if record.state in SUCCEEDED or (record.ended and record.spec and record.spec.change):
-        before = f"{record.id}/~"  # A finished job needs none of its uploads. Only a migration writes above.
+        # Above every name, since a finished job needs none of its uploads; but below a migration's files.
+        before = f"{record.id}/~{'~' * record.is_bare}"
     elif record.ended or record.latest is None:
         before = packing.folder_path(Epoch(record.id, record.epoch + record.ended), 0, "")
     else:

@@ -4,14 +4,17 @@ import zlib
 from collections.abc import Sequence
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import distance, packing, placement
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.stored import Stored
-from elastic_cp.protocol.core.tasks import Scope, first_found
+from elastic_cp.protocol.core.tasks import Scope, every, first_found
+from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Get, Keeper, Put
-from elastic_cp.protocol.storage.replication import replicate
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
+
+PROBE_S = 2.0
 
 
 async def save(
@@ -36,13 +39,26 @@ async def save(
         holders.append(keeper.id)
 
     try:
-        await replicate(put, list(nodes), placement.copy_count(usable), scope)
+        while True:
+            await replicate(put, list(nodes), placement.copy_count(usable), scope)
+            if await are_unchanged(caller, [each for each in nodes.values() if each.id in holders]):
+                break
+            holders.clear()
     except Refused:
         if not (one_will_do and holders):
             raise
     finally:
         scope.close()
-    return Stored(checksum, len(data), tuple(holders))
+    return Stored(checksum, len(data), tuple(dict.fromkeys(holders)))
+
+
+async def are_unchanged(caller: Caller, holders: Sequence[Member]) -> bool:
+    """Whether two still run as they did. One that has restarted may have lost its copy before the other's."""
+    answers = await every(
+        ask(caller, node.address, Probe(), PROBE_S + distance.allowance_s()) for node in holders
+    )
+    pairs = zip(holders, answers, strict=True)
+    return sum(bool(now and now.incarnation == then.incarnation) for then, now in pairs) >= SAVED_AT_COPIES
 
 
 async def read(
