@@ -65,7 +65,7 @@ def test_labels_leave_the_ledger_and_keep_their_meaning(release, tmp_path):
             for job, old in zip(jobs, before, strict=True):
                 new = cluster.job(job).export(tmp_path / job).summary
                 assert new.total == old["total"] and len(new.reading().where) >= len(old["options"]["where"])
-                assert new.reading().unknown.packed == old["options"]["unknown"]["packed"]
+                assert new.options["unknown"]["packed"] == old["options"]["unknown"]["packed"]
             assert "--where card=RIDER-X" in cluster.job(refused).status().reason
             assert cluster.job(queued).finish(tmp_path / "queued").summary.total == before[0]["total"] == 4999
             assert (dataset := cluster.dataset("taps")).show().version == version

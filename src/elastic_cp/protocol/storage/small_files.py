@@ -4,7 +4,7 @@ import zlib
 from collections.abc import Sequence
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import distance, packing, placement
+from elastic_cp.protocol.core import packing, placement
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.stored import Stored
@@ -54,9 +54,7 @@ async def save(
 
 async def are_unchanged(caller: Caller, holders: Sequence[Member]) -> bool:
     """Whether two still run as they did. One that has restarted may have lost its copy before the other's."""
-    answers = await every(
-        ask(caller, node.address, Probe(), PROBE_S + distance.allowance_s()) for node in holders
-    )
+    answers = await every(ask(caller, node.address, Probe(), PROBE_S) for node in holders)
     pairs = zip(holders, answers, strict=True)
     return sum(bool(now and now.incarnation == then.incarnation) for then, now in pairs) >= SAVED_AT_COPIES
 
