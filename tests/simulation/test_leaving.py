@@ -54,6 +54,7 @@ async def test_three_machines_leave_a_training_job_without_a_stall(world):
 async def three_leave_a_result(world):
     job = await users.submit(world, grid=(6, 1, 1))
     await finished(world, job)
+    await asyncio.sleep(30)  # Just after a job, the leader may look at a drain only once it has copied.
     world.wires.delays.append(lambda flight: flight.kind in ("Copy", "Get") and 1.0)
     await reclaim_a_triple(world)
     await users.export(world, job)
