@@ -14,7 +14,7 @@
 
 Each block sends its tables with its offer of labels to one of about √blocks shards. The owners add them, and save them in the folder of the dictionaries. So commits, copies, repair, making lost labels again and deletion needed no new code. We first meant to put them inside the dictionaries. But every block fetches those, and a lost one must come back with the same checksum, which sums of floats do not promise.
 
-The simulator now checks the sums of every job against its rows, whenever they are committed or made again.
+The simulator now checks the sums of every job against its rows, whenever they are committed or made again. It also caught the one cost of sharing that folder: the rebuilding of a masked block took every file in it for a dictionary.
 
 ## Which tables
 
@@ -30,11 +30,20 @@ A station's outage can be left out of the fares only by a table of both. At full
 |---|---|---|---|
 | Counters of 32 bits, five runs | 0.99 to 1.40 s | 1.34 to 1.56 s | 1.7 to 11.7 ns, median 9.5 |
 | The same, prefetched, best of four twice | 0.90 to 0.99 s | 1.34 to 1.55 s | 9.3 to 11.8 ns |
-COSTS
+| Counters of one byte, five runs | 1.31 to 1.57 s | 1.43 to 1.77 s | 1.7 to 8.2 ns, median 5.2 |
 
 Alone, the three tables cost 2.3, 1.9 and 0.5 ns a row, and together 10. We guessed at latency, and prefetching gained nothing. They had outgrown the second-level cache. So the counters are now bytes that carry into a wider table.
 
-LATER
+The rest does not grow with the rows:
+
+| Step | Seconds of one core |
+|---|---|
+| Packing a block's tables, 1.2 MB | 0.01 |
+| Adding seven blocks on an owner, and five owners in the export | 0.07 and 0.05 |
+| Writing the files, 4.4 MB | 0.23 |
+| The changes of 32 components for `result.json` | 0.7 to 0.8 |
+
+The last two run beside the writing of the cards' factor. At 94 million rows a core, opening would take about 0.5 s longer (computed). Nothing was run at full size. If a refresh must get below 10 s, an add could keep each week's tables, so that only the new week is summed.
 
 ## Dividing counts among components
 
@@ -44,13 +53,14 @@ Each cell is divided by the components' shares of its rate. Overlapping patterns
 
 The price is accuracy. On four overlapping planted kinds of card, of which one doubled and one lost 70%, the counts were within 1.5% of the total from a division by cards, and the smallest was 11% off. Before, the nodes' division was within 0.5%, but it could leave out no cells and see no single week.
 
-Three things went wrong at first.
+Four things went wrong at first.
 
 - **A replaced component spoiled the others' sizes.** Between two fits we use the sum of both fits' patterns, so that neither side has its own noise fitted. When the later fit had given a component to a new pattern, the earlier count of 13,004 read 16,772. Now only the earlier patterns give the sizes once a pattern has changed or a new one is found.
 - **`track` saw no drift.** Counts that leave the first patterns belong to no component, so the component only seemed to fall. Drift is now judged with the later fit's patterns too.
 - **Small components changed by chance,** in 2 of 12 random halvings of the bike trips. A fit follows about one count of noise for each label. With that allowance none of the 12 did. More smoothing of the patterns left one of the two, and biased small components by up to 9%.
+- **A new pattern took its whole station with it.** A station was set apart as a whole before its single hours were tried, so 1,500 planted taps read 1,741, and the components lost a tenth. Pairs of labels now come first, and it reads 1,500.
 
-In those 12 halvings, 97% of the report's intervals of components held zero, and 99% of `track`'s. These are the deals that we mended it on.
+In those 12 halvings, 99% of the intervals of components held zero, in the report and in `track`. These are the deals that we mended it on.
 
 ## What a copy may show
 

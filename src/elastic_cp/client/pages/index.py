@@ -1,5 +1,6 @@
 """Every label of a mode with its count, busiest hours and components, for looking one up."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -62,7 +63,7 @@ def index(result: ResultFolder, mode: str, sums: Sums | None, filling: Filling) 
     for row in sorted(pc.sort_indices(labels).to_pylist(), key=lambda row: shown[row] is WITHHELD):
         shares = amounts[row] / (amounts[row].sum() or 1)
         order = [c for c in np.argsort(-shares).tolist() if shares[c] >= min(LEAST_SHARE, shares.max() or 1)]
-        hours = [] if shown[row] is WITHHELD else peaks(by_hour[row])
+        hours = [] if shown[row] is WITHHELD else peaks(by_hour[row].tolist())
         components = [(result.components[c], shares[c]) for c in order]
         entries.append(Entry(named(str(shown[row]), mode), totals[row], is_filled[row], hours, components))
     return Index(
@@ -102,15 +103,13 @@ def _by_hour(result: ResultFolder, sums: Sums, mode: str) -> Array:
     return by_hour.T
 
 
-def peaks(by_hour: Array) -> list[int]:
+def peaks(by_hour: Sequence[float]) -> list[int]:
     """The busiest hour, and another that has half as much and lies beyond a dip."""
-    is_peak = by_hour >= np.max([np.roll(by_hour, by) for by in (-2, -1, 1, 2)], axis=0)
-    found: list[int] = []
-    for hour in np.argsort(-by_hour, kind="stable").tolist():
-        if by_hour[hour] < max(LEAST_PEAK_COUNT, by_hour.max() / 2) or len(found) == MOST_PEAKS:
+    found, least = list[int](), max(LEAST_PEAK_COUNT, max(by_hour) / 2)
+    for hour in sorted(range(HOURS_A_DAY), key=by_hour.__getitem__, reverse=True):
+        if by_hour[hour] < least or len(found) == MOST_PEAKS:
             break
-        if is_peak[hour] and all(
-            min((hour - own) % HOURS_A_DAY, (own - hour) % HOURS_A_DAY) > 2 for own in found
-        ):
+        near = [(hour + by) % HOURS_A_DAY for by in (-2, -1, 1, 2)]
+        if all(by_hour[hour] >= by_hour[own] and own not in found for own in near):
             found.append(hour)
     return found
