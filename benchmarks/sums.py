@@ -13,7 +13,8 @@ from pathlib import Path
 from typing import TypeVar
 from unittest import mock
 
-from elastic_cp.client.results.sum_files import OWN, read_sums, write_sums
+from elastic_cp.client.results.layout import OWN
+from elastic_cp.client.results.sum_files import read_sums, write_sums
 from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.load.sums import total_of
 from tests.tensor import stored_support

@@ -79,7 +79,7 @@ def test_two_weeks_from_objects_to_objects(bucket, tmp_path, monkeypatch):
     run("strip", second, "--out", "s3://lake/fits/shared")
     assert Result("s3://lake/fits/shared").exported_modes == ("station", "hour-of-week", "fare")
     assert {key.split("/")[0] for key in bucket.keys("fits/2")} == {
-        *("factors", "previous", "report.html", "result.json")
+        *("factors", "previous", "report.html", "result.json", "sums")
     }
     assert "is a URL" in run("fit", first, *options, "--out", "x", "--work-dir", first, status=2).stderr
     assert not list(tmp_path.iterdir())
@@ -214,7 +214,7 @@ def test_a_bucket_with_versions_holds_no_second_copy_of_a_part(bucket, site, thr
         assert verify(job.finish(out, overwrite=True), data).agrees
     tables = [key for key, content in bucket.versions("team/versions/out") if b"PAR1" in content]
     assert len(tables) == len(set(tables)) == 2 * (len(bucket.keys("team/versions/out")) - 1)
-    assert all(key.startswith("team/versions/out/factors/") for key in tables)
+    assert all(key.split("/")[3] in ("factors", "sums") for key in tables)
     assert not through_client and not bucket.unfinished("team/versions")
 
 

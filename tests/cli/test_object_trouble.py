@@ -157,7 +157,7 @@ def test_a_report_after_a_failed_replacement_blocks_no_export(bucket, job, monke
     monkeypatch.undo()
     assert "result.json" not in bucket.keys("blocked") and Result(url).report()
     job.export(url, overwrite=True)
-    assert {key.split("/")[0] for key in bucket.keys("blocked")} == {"factors", "result.json"}
+    assert {key.split("/")[0] for key in bucket.keys("blocked")} == {"factors", "result.json", "sums"}
 
 
 def test_keys_that_may_not_delete_are_refused_before_the_fit(bucket, monkeypatch):

@@ -11,7 +11,7 @@ RARE = "Farm gate"
 
 
 def sums_in(result, whose="own"):
-    return [pd.read_parquet(path) for path in sorted(result.path.glob(f"sums/{whose}-*.parquet"))]
+    return [pd.read_parquet(path) for path in sorted(result.path.glob(f"sums/{whose}/*.parquet"))]
 
 
 def by_day(table, mode):
@@ -88,6 +88,6 @@ def test_a_label_that_is_left_out_or_erased_from_the_dataset_is_not_handed_on(cl
 
 def test_damaged_sums_are_named(chain, tmp_path):
     copy = chain[0].strip(tmp_path / "copy")
-    (copy.path / "sums/own-1.parquet").unlink()
+    (copy.path / "sums/own/part-000001.parquet").unlink()
     with pytest.raises(InputError, match="sums is damaged"):
         copy.sums("own")

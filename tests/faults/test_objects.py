@@ -9,7 +9,11 @@ def test_nodes_are_killed_while_they_read_and_write_objects(tmp_path):
         for point in ("Shuffle", "Deliver", "Render"):
             s.bed.set_trap(point, "kill")
         s.finish(job := s.submit())
-        assert {key.split("/")[0] for key in bucket.keys("team/result-0")} == {"factors", "result.json"}
+        assert {key.split("/")[0] for key in bucket.keys("team/result-0")} == {
+            "factors",
+            "result.json",
+            "sums",
+        }
         s.finish(job)
     assert {"kill at Shuffle", "kill at Deliver", "kill at Render"} <= s.findings.faults.keys()
     assert s.findings.checked["P4 a version always exports the same"]

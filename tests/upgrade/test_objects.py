@@ -23,7 +23,7 @@ def test_its_results_open_and_are_replaced_even_if_their_export_failed(release, 
         assert "result.json" not in bucket.keys("fit")
         assert Result(out).summary.job != earlier and verify(Result(out), data).agrees
         assert run_json(*command)["job"] == Result(out).summary.job and verify(Result(out), data).agrees
-        assert {key.split("/")[0] for key in bucket.keys("fit")} == {"factors", "result.json"}
+        assert {key.split("/")[0] for key in bucket.keys("fit")} == {"factors", "result.json", "sums"}
 
         # A stored job knows its objects by this number.
         listing = f"from {list_files.__module__} import *; print(list_files([{data!r}], None)[0].mtime_ns)"

@@ -9,8 +9,8 @@ from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.kept_sums import whole_days
+from elastic_cp.client.results.layout import OWN
 from elastic_cp.client.results.modes import has_the_dates, time_of
-from elastic_cp.client.results.sum_files import OWN
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, weekdays_of

@@ -8,7 +8,8 @@ from pathlib import Path
 import numpy as np
 
 from elastic_cp.client.results import kept_sums
-from elastic_cp.client.results.sum_files import EARLIER, OWN, write_sums
+from elastic_cp.client.results.layout import EARLIER, OWN
+from elastic_cp.client.results.sum_files import write_sums
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control

@@ -8,10 +8,10 @@ import numpy as np
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import WITHHELD, shown_as
+from elastic_cp.client.results.layout import OWN
 from elastic_cp.client.results.modes import DAYS, label_text, named, numbering_of, plural, time_of
 from elastic_cp.client.results.observed import folding_of
 from elastic_cp.client.results.similarity import places_among
-from elastic_cp.client.results.sum_files import OWN
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import HOURS_A_DAY, MOST_DATES
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S

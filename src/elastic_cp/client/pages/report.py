@@ -18,11 +18,11 @@ from elastic_cp.client.results.filling import LEAST_FILLED, Filling
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import notes_on_withheld
+from elastic_cp.client.results.layout import OWN
 from elastic_cp.client.results.observed import doubts_of
 from elastic_cp.client.results.people import maybe_people
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.spread import spread_of
-from elastic_cp.client.results.sum_files import OWN
 from elastic_cp.client.results.summary import LEAST_PREDICTIVE_FIT, Change, Spread
 from elastic_cp.protocol.core.records import MOST_EVENTS
 from elastic_cp.tensor.labelling.users import HANDFUL, SHOWN_BY_NAME

@@ -21,11 +21,11 @@ from elastic_cp.client.changes.period import CannotTell, Period
 from elastic_cp.client.results.division import Divided, Patterns, divided
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.kept_sums import whole_days
+from elastic_cp.client.results.layout import EARLIER
 from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.patterns import earlier_patterns, own_patterns
 from elastic_cp.client.results.readings import MOSTLY_SLIGHT
 from elastic_cp.client.results.sides import OF_PERIODS, Observed, Sides
-from elastic_cp.client.results.sum_files import EARLIER
 from elastic_cp.client.results.summary import (
     FORMAT_WITH_SUMS,
     Change,

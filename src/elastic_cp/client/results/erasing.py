@@ -19,10 +19,10 @@ from msgspec.structs import replace
 from elastic_cp import resources
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
-from elastic_cp.client.results.layout import FIRST
+from elastic_cp.client.results.layout import EARLIER, FIRST, OWN
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.results.sum_files import EARLIER, OWN, write_sums
+from elastic_cp.client.results.sum_files import write_sums
 from elastic_cp.client.results.summary import Event, Summary, without_paths
 from elastic_cp.client.results.synced import written
 from elastic_cp.client.scratch import DRAFT

@@ -133,9 +133,9 @@ class ResultFolder:
         return table.take(pc.sort_indices(table[LABEL]))
 
     def sums(self, whose: str) -> Sums | None:
-        """Its own sums by day and label, or the earlier ones, as `sum_files.py` names them."""
+        """Its own sums by day and label, or the earlier ones, as `layout.py` names them."""
         if self._mirror:
-            self._mirror.fetch(SUMS)
+            self._mirror.fetch(f"{SUMS}/{whose}")
         try:
             return read_sums(self.path, whose)
         finally:

@@ -14,10 +14,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.layout import EARLIER, OWN
 from elastic_cp.client.results.modes import are_personal, has_other_dates, time_of
 from elastic_cp.client.results.observed import folding_of
 from elastic_cp.client.results.privacy import are_riders
-from elastic_cp.client.results.sum_files import EARLIER, OWN
 from elastic_cp.client.results.summary import Origin, Summary, stand_for_months
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, are_months, day_of, days_of, weekdays_of

@@ -18,12 +18,13 @@ PREVIOUS = "previous"
 FIRST = "%first"
 """After a mode's name in PREVIOUS, which has no bare `%`. Only earlier releases wrote such files."""
 SUMS = "sums"
+OWN, EARLIER = "own", "earlier"
+"""The folders in SUMS: the result's sums, and those that its warm start handed on."""
 REPORT = "report.html"
 PARTS = "part-*.parquet"
 WANTED = "wanted"
 """Beside a draft, the JSON list of the files that nodes say they wrote. It is not published without them."""
 
-_TABLE_OF_SUMS = re.compile(r"(own|earlier)-\d+\.parquet")
 _REPORT_ENDING = re.compile(rb"Made by elastic-cp [^<]*</p>\s*</main></body>\s*</html>\s*")
 
 
@@ -109,7 +110,7 @@ def _is_own(path: Path, names: tuple[str, ...], stamp: Stamp) -> bool:
     if path.is_dir():
         top, *inner = names
         is_factor = top == FACTORS and unquote("/".join(inner)) in stamp.modes
-        return is_factor or names in ((FACTORS,), (PREVIOUS,), (SUMS,))
+        return is_factor or names in ((FACTORS,), (PREVIOUS,), (SUMS,), (SUMS, OWN), (SUMS, EARLIER))
     return (path.is_file() and is_report(path)) if names == (REPORT,) else is_own_file(names, stamp)
 
 
@@ -120,9 +121,8 @@ def is_own_file(names: tuple[str, ...], stamp: Stamp) -> bool:
         return inner[0].endswith(".parquet") and stamp.has_previous(
             unquote(inner[0].removesuffix(".parquet").removesuffix(FIRST))
         )
-    if top == SUMS and len(inner) == 1:
-        return _TABLE_OF_SUMS.fullmatch(inner[0]) is not None
-    if top == FACTORS and len(inner) == 2:
+    if top in (FACTORS, SUMS) and len(inner) == 2:
         part = PART.fullmatch(inner[1])
-        return bool(part and stamp.has_factor(unquote(inner[0])) and (part["series"] or not stamp.series))
+        is_known = inner[0] in (OWN, EARLIER) if top == SUMS else stamp.has_factor(unquote(inner[0]))
+        return bool(part and is_known and (part["series"] or not stamp.series))
     return names == (SUMMARY,)

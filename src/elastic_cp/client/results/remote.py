@@ -50,7 +50,7 @@ _CLEANUP_S = 3.0
 _SUCCESS = "_SUCCESS"
 """Hadoop's mark, with which a plain table such as an assignment ends."""
 _PART = re.compile(
-    rf"({layout.FACTORS}/[^/]+/{drafts.PART.pattern}|({layout.PREVIOUS}|{layout.SUMS})/[^/]+\.parquet)$"
+    rf"(({layout.FACTORS}|{layout.SUMS})/[^/]+/{drafts.PART.pattern}|{layout.PREVIOUS}/[^/]+\.parquet)$"
 )
 
 
@@ -221,7 +221,7 @@ def _abort_strays(hidden: str, is_stray: Callable[[str], bool]) -> None:
 
 
 def _has_fixed_name(name: str) -> bool:
-    return name.partition("/")[0] in (layout.SUMMARY, layout.PREVIOUS, layout.SUMS, layout.REPORT)
+    return name.partition("/")[0] in (layout.SUMMARY, layout.PREVIOUS, layout.REPORT)
 
 
 def _parts(hidden: str, series: str, wanted: Collection[str]) -> list[drafts.Draft]:

@@ -16,6 +16,7 @@ from elastic_cp.client.results import kept_sums, label_tables
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
 from elastic_cp.client.results.hidden import are_shown, hidden_modes, were_shown
+from elastic_cp.client.results.layout import EARLIER, OWN
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED
 from elastic_cp.client.results.people import earlier_handfuls, handfuls, makers_of
@@ -23,7 +24,7 @@ from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging import staged
-from elastic_cp.client.results.sum_files import EARLIER, OWN, write_sums
+from elastic_cp.client.results.sum_files import write_sums
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from elastic_cp.client.results.factor import damage_named
-from elastic_cp.client.results.layout import SUMS
+from elastic_cp.client.results.layout import PARTS, SUMS
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
@@ -17,8 +17,6 @@ from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, Table, joined
 
-OWN, EARLIER = "own", "earlier"
-"""Whose sums a file has: the result's, or those that its warm start handed on."""
 SUM, UNKNOWN = "%sum", "%unknown"
 _FACTS = b"elastic_cp.sums"
 
@@ -36,7 +34,7 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
     """The labels of its modes must be texts."""
     if not sums.labels:
         return
-    (result / SUMS).mkdir(exist_ok=True)
+    (folder := result / SUMS / whose).mkdir(parents=True, exist_ok=True)
     days = sums.labels[DAY].values.tolist() if DAY in sums.labels else []
     for number, table in enumerate(sums.tables):
         own_facts = _Facts(len(sums.tables), list(sums.labels), list(table.axes), days, sums.withheld)
@@ -59,12 +57,12 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
         columns = {LABEL: first} | columns
         columns[SUM] = as_arrow(values if values.dtype.kind == "f" else values.astype(np.int64))
         columns[UNKNOWN] = as_arrow(unknown[is_listed])
-        with written(result / SUMS / f"{whose}-{number}.parquet") as file:
+        with written(folder / f"part-{number:06d}.parquet") as file:
             pq.write_table(pa.table(columns, metadata=facts), file, len(values) or None, compression="zstd")
 
 
 def read_sums(result: Path, whose: str) -> Sums | None:
-    if not (paths := sorted((result / SUMS).glob(f"{whose}-*.parquet"))):
+    if not (paths := sorted((result / SUMS / whose).glob(PARTS))):
         return None
     parts = []
     for path in paths:
