@@ -136,9 +136,11 @@ def _shut_days(days: Weeks, by_day: Verdict, day: int, kind: int) -> list[tuple[
     like = _of_days(days, np.array([day]), like=day)
     usual, scores = (like.before * like.level)[:, 0], -like.relative[:, 0]
     if kind < 0 and (weekend := _of_days(days, np.array([day]), like=_SUNDAY)).before.any():
-        scores = np.minimum(scores, -weekend.relative[:, 0])
+        is_only_wet = weekend.of_totals().dispersion > UNUSUAL * like.of_totals().dispersion
+        scores = scores if is_only_wet else np.minimum(scores, -weekend.relative[:, 0])
     before = by_day.before[:, day] * by_day.level[day]
-    was_open = (before > usual / UNUSUAL**2) | (kind > 0 and not before.any())
+    was_open = before > usual * (CLOSED if kind > 0 else 1 / UNUSUAL**2)
+    was_open |= kind > 0 and not before.any()
     is_shut = was_open & (like.after[:, 0] <= CLOSED * usual) & (by_day.pair.weeks[:, day] > 0)
     labels = np.flatnonzero(is_shut & (scores >= least_score(FALSE_ALARMS / by_day.score.size)))
     return list(zip(labels.tolist(), scores[labels].tolist(), usual[labels].tolist(), strict=True))
