@@ -4,7 +4,7 @@
 
 **The method** is in `client/changes/`, and [docs/comparing.md](../docs/comparing.md) explains it and has the final figures. Counts are quasi-Poisson. A label's deviate is the signed root of the deviance, against the shift of the other labels. Its dispersion is the largest of four estimates, each pooled in classes of size, and their degrees of freedom give Student's t. The allowance is Bonferroni's, for one false report in a hundred.
 
-Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The docs' figures are of the seed 6151, which came after the last change. The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
+Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The docs' figures are of the seed 6151, which came after the last change but the one for erasures. The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
 
 ## What each step gave
 
@@ -19,6 +19,7 @@ The first three were made together, so each shows the case that it was made for.
 | A label is judged against the shift alone, and need only have moved by three deviations itself | Bikes, a move of 90%: 90.7% found | 95.2%, on another seed |
 | A given variance is trusted | Halves of Hangzhou through fits: a component listed in 3 of 24 | 0 of 24 |
 | Few labels borrow the finer mode's variation while there are at most three earlier weeks | The three kinds of `generate`, one earlier week: the total listed in 25, 29 and 44% | 5, 0 and 6% |
+| Rows erased within a window count as missing on their days | 100 cards erased each week, through fits: 2 of 10 reports list a component, and 85% of the intervals hold | 0 of 10, and 99.8%, on the same seed |
 | Beside a finer mode, the spread among labels counts only up to four times its variation | A fare's or station's 15% with one earlier week: 94.5% found | 100% |
 
 ## Wrong guesses
@@ -26,6 +27,7 @@ The first three were made together, so each shows the case that it was made for.
 - **Multiplying the estimates** looked right, since it keeps each label's own unevenness, and it cut false alarms among uneven stations with one earlier week from 32% to 19%. But each factor has its own noise and its own growth with size. Hangzhou's busiest station got a deviation of 23% where its weeks differ by 7%.
 - **Taking days that are smoother than their variance for rows that are sums** is right for amounts, whose Σv² says nothing of such rows. A component's days are smooth because it is divided once a week, and the same rule shrank its variance: 0.9 deviations became 5.7.
 - **Days as replicates of a week** miss whatever lasts all week. Riders who come and go do, and with one earlier week only many labels can show it.
+- **The newest week's own days as its noise** hid Thanksgiving week on the bikes, although six steady weeks came before. With four earlier weeks or more, the days of the week before are taken.
 - **Asking for the full threshold against both the shift and no change** lost every rise in a holiday week. Dropping the second test would list the stations that a fare's fall does not touch.
 - **Judging whole days by the other days alone** listed 2 of the 21 days that `anomalies` had listed in 17 weeks of bike trips. Christmas week has so many odd days that none stands out. A day that is off by 1.5 is therefore listed whatever its score.
 
@@ -35,6 +37,12 @@ The first three were made together, so each shows the case that it was made for.
 - The kind `lines` has single cards with many thousands of taps. When one comes or goes, its station's count really moves, by up to a factor of seven, and is listed. Sums by day and label cannot tell that one card did it.
 - Halves of two of Hangzhou's weeks get intervals that always hold. They allow for how the weeks differ, which both halves share.
 - A move of 18% in Hangzhou is found half the time against two weeks. Its last weeks lead up to the Spring Festival, and the stations' own changes there have a deviation of 3 to 5%.
+
+## `changes`
+
+With `INPUT` it runs a warm start and asks that result, which for a mode stops once the rows are loaded. Summing a margin as `anomalies` does would be quicker, but would have needed a second way to handle outages, partial days, private labels and other readings.
+
+At ranks 8 and 16 without cards, a fall of 30% had been listed for no component. It is now found in 30 of 30 generated pairs of weeks.
 
 ## `anomalies`
 
@@ -46,8 +54,9 @@ Closures needed three things that a comparison of cells lacks: runs of hours, th
 |---|---|---|---|
 | `fe49e0b7`, which also asked the model | 93 | 94 | 9 and 9 |
 | The day against the same day | 84 | 92 | 8 and 10 |
-| And against all earlier days of its kind | ANOM |
+| And against all earlier days of its kind | 87 | 92 | 8 and 10 |
+| With the weekend as an excuse only on a day that is like it, and a lower bar after a holiday | 92 | 93 | 10 and 11 |
 
-Those that are still missed lie on holidays and days of rain, or follow a day that had under 25 trips.
+These weeks were in view for the last two steps.
 
 A result of an earlier release, or a question by modes that its sums lack, still has only a model. A Poisson fit matches each label's total, so that much is an observed count, and a cell is listed only where the total bears it out.

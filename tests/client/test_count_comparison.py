@@ -170,6 +170,12 @@ def test_beside_a_steady_finer_mode_most_of_a_few_labels_may_have_changed():
     assert 0 in listed(compare(counts_of(fares), finer=stations))
 
 
+def test_holidays_are_a_change_of_the_week_and_not_its_noise():
+    sums = sums_of(STATIONS)
+    sums[:, -7:] = np.random.default_rng(0).poisson(sums[:, -7:] * [1, 0.9, 0.6, 0.15, 0.3, 0.7, 0.8])
+    assert compare(counts_of(sums)).shared
+
+
 def test_amounts_are_judged_in_events():
     sums = sums_of(STATIONS, 2, changed(40, {4: 0.8}))
     plain, cents = compare(counts_of(sums)), compare(counts_of(275 * sums, squares=275**2 * sums))

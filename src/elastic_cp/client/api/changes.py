@@ -1,7 +1,6 @@
 """`changes`: a table of the newest week's observed counts against those of the weeks before."""
 
 import warnings
-from collections.abc import Sequence
 from datetime import date, timedelta
 from typing import Any, Unpack
 
@@ -18,7 +17,7 @@ from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results.counts import Counted, counted, ends_of, observed_by
-from elastic_cp.client.results.hidden import notes_on_withheld, were_shown, why_hidden
+from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld, were_shown, why_hidden
 from elastic_cp.client.results.modes import numbering_of, time_of
 from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
@@ -155,10 +154,8 @@ def _table(result: Result, by: str, found: Comparison) -> pa.Table:
     if found.shared:
         row = {name: own if np.isfinite(own) else None for name, own in found.shared._asdict().items()}
         table = pa.concat_tables([pa.Table.from_pylist([row], table.schema), table])
+    is_dated = bool(result.summary.without_dates_of(hidden_modes(result)).dates)  # They may be private too.
+    sides = {AFTER_DATES: found.after_dates, BEFORE_DATES: found.before_dates}
     return table.replace_schema_metadata(
-        {AFTER_DATES: _joined(found.after_dates), BEFORE_DATES: _joined(found.before_dates)}
+        {key: ",".join(map(str, own * is_dated)) for key, own in sides.items()}
     )
-
-
-def _joined(dates: Sequence[date]) -> str:
-    return ",".join(map(str, dates))

@@ -136,7 +136,9 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
     sizes, voters = pair.sizes(shift.others), np.count_nonzero(shift.is_open)
     variation, has_weeks = Variation.of_counting(sizes.shape), len(sums) > ENOUGH_WEEKS
     if sums.shape[-1] > 2 and (voters < MANY_LABELS or not has_weeks):
-        variation = variation.at_least(*moderated(*_of_days(sides, has_shift), sizes, sizes))
+        # Where the weeks before can tell, a holiday in this one is not taken for noise.
+        days = Weeks(sums[1:], exposure[1:]).sides() if has_weeks else sides
+        variation = variation.at_least(*moderated(*_of_days(days, has_shift), sizes, sizes))
     if len(sums) > 2:
         squares, freedom = _of_weeks(sums[1:], exposure[1:], has_shift)
         usual = pair.before / np.maximum(pair.weeks, 1)
