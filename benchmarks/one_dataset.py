@@ -199,7 +199,7 @@ def main() -> None:
             ProcessPoolExecutor(args.analysts, multiprocessing.get_context("spawn")) as pool,
         ):
             if not args.files:
-                cluster.dataset("taps").add(taps, modes=["card", "station", "time", "fare"])
+                cluster.dataset("taps").add(taps, modes=["card", "station", "time", "fare"], no_key=True)
             measure(args, cluster, pool)
     finally:
         subprocess.run([*COMMAND, "cluster", "down", args.cluster], check=True, capture_output=True)

@@ -43,7 +43,7 @@ class Weekly:
         evict(self._folder if args.cold else week)
         days = sorted({path.stem.rpartition("-")[0] for path in week.glob("*.parquet")})
         inputs = [week / f"{day}-*.parquet" for day in days] if args.nightly else [week]
-        options = ["--modes", COLUMNS, *["--key", "card,transaction"] * args.key]
+        options = ["--modes", COLUMNS, *(["--key", "card,transaction"] if args.key else ["--no-key"])]
         if len(self.taps) > args.weeks and not args.keep:
             options += ["--drop-before", self._first_day() + timedelta(7)]
         seconds = sum(self._add_files(files, *options) for files in inputs)

@@ -28,7 +28,7 @@ def measure(args: argparse.Namespace, cluster: list) -> None:
         generated(
             folder, "--raw", "--riders", args.riders, "--week", week, parts=args.riders // 3_000_000 + 1
         )
-        seconds_of("dataset", "add", NAME, folder, "--modes", COLUMNS, *cluster)
+        seconds_of("dataset", "add", NAME, folder, "--modes", COLUMNS, "--no-key", *cluster)
     shown = json.loads(subprocess.check_output([*COMMAND, "dataset", "show", NAME, "--json", *cluster]))
     sunday, modes = date.fromisoformat(shown["dates"][1]) - timedelta(7), ["--modes", MODES]
     first = [f"dataset:{NAME}", *cluster, "--until", sunday, *modes]
