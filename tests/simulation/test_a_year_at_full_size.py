@@ -109,7 +109,7 @@ class Leader:
 
     async def call(self, _, request):
         self.sent_bytes += len(codec.dumps(request))
-        return SimpleNamespace(files=[], cancelled=[], counts=SimpleNamespace(doubted=[]))
+        return SimpleNamespace(files=[], lost_files=[], cancelled=[], counts=SimpleNamespace(doubted=[]))
 
     async def calls(self, calls):
         return [await self.call(*call) for call in calls]
@@ -122,9 +122,9 @@ class Leader:
         pass
 
 
-def range_count(files, rows):
+def range_count(files, rows, lost_files=()):
     view = Leader(change=Change(dataset="taps"))
-    return gridding.place_ranges(view, SCHEMA, 0, files, rows).blocks
+    return gridding.place_ranges(view, SCHEMA, 0, files, rows, lost_files).blocks
 
 
 def files_of_one_range(count):
@@ -206,6 +206,13 @@ def test_a_larger_one_is_refused_before_any_work_unless_the_add_drops_enough(yea
     with pytest.raises(InputError, match=r"as many as the ledger can name.*--drop-before"):
         range_count(files, ROWS_A_NIGHT)
     extent.require_room(Change(dataset="taps", before=date_of(MONDAY + 300)), files)
+
+
+def test_the_files_of_lost_rows_take_the_same_room(year):
+    lost_files = tuple(replace(own, cancelled=None) for own in year.tile_files) * 4
+    with pytest.raises(InputError, match="as many as the ledger can name"):
+        range_count(year.tile_files, ROWS_A_NIGHT, lost_files)
+    extent.require_room(Change(dataset="taps", before=date_of(MONDAY + 300)), year.tile_files, lost_files)
 
 
 def test_the_bytes_and_the_longest_step_of_an_add(year, monkeypatch):

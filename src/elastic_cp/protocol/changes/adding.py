@@ -128,7 +128,7 @@ async def place(view: View, dataset: DatasetRecord, inputs: Inputs) -> tuple[Gri
     if survey:
         await row_identity.require_a_word(view, inputs, long_mode)
     rows = dataset.rows + shuffling.rows_of(inputs)
-    grid = gridding.place_ranges(view, inputs.schema, long_mode, dataset.tile_files, rows)
+    grid = gridding.place_ranges(view, inputs.schema, long_mode, dataset.tile_files, rows, dataset.lost_files)
     gridding.check_least_room(view, inputs, grid)
     if survey:
         return grid, gridding.vocabularies(view, grid, survey)

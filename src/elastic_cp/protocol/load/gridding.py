@@ -207,13 +207,20 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     return grid
 
 
-def place_ranges(view: View, schema: Schema, long_mode: int, files: Sequence[TileFile], rows: int) -> Grid:
+def place_ranges(
+    view: View,
+    schema: Schema,
+    long_mode: int,
+    files: Sequence[TileFile],
+    rows: int,
+    lost_files: Sequence[TileFile] = (),
+) -> Grid:
     """For a dataset with these files."""
     workers = placing.workers_to_cut_for(view) or view.workers
     spec, count = view.spec, block_count(view.writer.record, len(workers), rows)
     if spec.change:
         if spec.inputs:
-            extent.require_room(spec.change, files)
+            extent.require_room(spec.change, files, lost_files)
         most = min(len(workers), extent.MOST_RANGES)
         count = block_count(view.writer.record, most, extent.rows_a_week(files, rows))
     grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)

@@ -38,13 +38,14 @@ def slivers(files: Sequence[TileFile]) -> list[list[TileFile]]:
     return [group for group in groups.values() if len(group) >= FEWEST_SLIVERS]
 
 
-def require_room(change: Change, files: Sequence[TileFile]) -> None:
+def require_room(change: Change, files: Sequence[TileFile], lost_files: Sequence[TileFile] = ()) -> None:
     """For an add. One that merges slivers leaves the record smaller."""
     name, first_day = change.dataset, day_of(change.before or date.min)
     files = [own for own in files if own.last_day >= first_day]
     lists = sum(own.cancelled is not None for own in files)
-    if len(files) + LIST_WEIGHT * lists >= MOST_FILES and len(slivers(files)) < MOST_RANGES:
+    count = len(files) + sum(own.last_day >= first_day for own in lost_files)
+    if count + LIST_WEIGHT * lists >= MOST_FILES and len(slivers(files)) < MOST_RANGES:
         raise InputError(
-            f"dataset {name} is stored in {len(files) + lists:,} files, which is as many as the ledger can "
+            f"dataset {name} is stored in {count + lists:,} files, which is as many as the ledger can "
             "name. Let old weeks go with --drop-before DATE, or add to a new dataset"
         )
