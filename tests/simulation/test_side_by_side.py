@@ -252,14 +252,21 @@ def test_a_job_that_does_not_fit_on_its_share_gets_more(monkeypatch):
 
 
 def test_the_checkers_catch_a_node_that_sweeps_one_job_as_if_it_were_another(plant):
+    have_loaded = False
+
     @plant(Retentions, "of")
     async def all_like_the_last(of, retentions, request):
         found = await of(retentions, request)
-        return {job: found[max(found, key=lambda each: found[each].before)] for job in found}
+        last = max(found.values(), key=lambda each: each.before, default=None)
+        return dict.fromkeys(found, last) if have_loaded else found
 
     async def story(world, jobs):
+        """While a job loads, the bug may instead sweep files before their commit, which is another breach."""
+        nonlocal have_loaded
+        have_loaded = False
         for _ in range(jobs):
-            await users.submit(world, exchanges=30)
+            await training(world, exchanges=30)
+        have_loaded = True
 
     shared(4)(lambda world: story(world, 1))()
     with pytest.raises(Violation, match=r"P1: .* deletes"):
