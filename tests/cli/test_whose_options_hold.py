@@ -67,8 +67,8 @@ def test_every_command_reads_the_rows_that_the_manual_says(cluster, tmp_path, se
     other.add(after, modes=list(after), **elsewhere.options)
     after.to_parquet(path := tmp_path / "after.parquet")
 
-    handed_on = [*(added.outages or ()), *(own.outages or ())]
-    fitted = kept(before, [*(added.where or ()), *(own.where or ())], handed_on)
+    handed_on = own.outages or []  # A dataset's outages hold only where that dataset is read.
+    fitted = kept(before, [*(added.where or ()), *(own.where or ())], [*(added.outages or ()), *handed_on])
     assert first.summary.total == len(fitted)
     assert all(verify(first, data, cluster=cluster).agrees for data in (same, before))
     for number, (data, stored) in enumerate([(same, added), (other, elsewhere), (path, None)]):

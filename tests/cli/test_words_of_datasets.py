@@ -64,7 +64,7 @@ def test_files_go_by_the_datasets_column_though_it_is_no_mode(added, cluster, tm
     modes = ["card", "station", "time:hour", "fare"] if more else MODES
     result = fit(dataset, 1, cluster=cluster, modes=modes, **period(0))
     assert verify(result, file).agrees
-    again = fit(file, cluster=cluster, warm_start=result, **period(0))
+    again = fit(file, cluster=cluster, warm_start=result, unknown=more.get("unknown"), **period(0))
     assert again.summary.total == result.summary.total
     assert verify(again, file).agrees
     assert not anomalies(result, file, ["fare"], cluster=cluster, **period(0))

@@ -108,7 +108,7 @@ def test_the_hours_of_a_key_may_be_spelled_otherwise_than_the_release_stored_the
         dataset = cluster.dataset("taps")
         for number, hour in enumerate([later, stored[0], later], 1):
             write(number, [hour])
-            assert dataset.add(files).rows == 60 * (len(stored) + 1)
+            assert dataset.add(files, reverts=True).rows == 60 * (len(stored) + 1)
         result = fit(dataset, 1, cluster=cluster, modes=["card", "station", "date+time:hour"])
         assert verify(result, files).agrees
         write(4, ["06", "7"])
