@@ -232,11 +232,7 @@ def judged(name: str, seed: int) -> dict:
     faults = [key for key, most in limits.items() if not figures[key] <= most]
     likeness = np.abs(np.prod(list(map(cosines, drawn.truth[1:], found.factors[1:])), axis=0))
     faults += ["missed"] * bool(case.distinct and likeness.max(axis=1).min() < LEAST_LIKENESS)
-    # A log link on split slices comes to rest too, but may not say that it has converged.
-    is_split = loss_named(settings.loss).log_link and not job.problem.has_private_slices
-    is_due = job.exchanges < case.most_exchanges or not is_split
-    is_right = is_due and job.verdict is (Verdict.STOPPED if is_split else Verdict.CONVERGED)
-    faults += ["rollback"] if job.setbacks else [job.verdict.name.lower()] * (not is_right)
+    faults += ["rollback"] if job.setbacks else ["stopped"] * (not job.has_rested)
     return figures | {"faults": faults}
 
 

@@ -14,7 +14,7 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Report, Verdict
-from elastic_cp.model.losses import loss_named
+from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.search import samples, tournament
@@ -252,6 +252,13 @@ class Job:
                 [merge(self.problem, rule, mode, *pair) for pair in zip(layers, offered, strict=True)]
             )
         return center
+
+    @property
+    def has_rested(self):
+        """Whether it ended at rest. A log link on split slices then says STOPPED, and any other CONVERGED."""
+        if loss_of(self.problem).log_link and not self.problem.has_private_slices:
+            return self.verdict is Verdict.STOPPED and self.controller._shows_rest()
+        return self.verdict is Verdict.CONVERGED
 
     def run(self, most_exchanges=1000):
         while self.verdict is Verdict.CONTINUE:

@@ -270,10 +270,10 @@ def test_exchanges_wait_for_their_parts_only_while_a_block_is_behind():
 
 def recovered_near_rest():
     """Under a sampled loss, a long fit whose last rounds were flat, and too few for its window."""
-    controller = controller_for(loss="negative-binomial", shape=(1000, 1000))
+    controller = controller_for(loss="negative-binomial", shape=(20_000, 50))
     assert run(controller, lambda step: report(1 + 1e-3 * min(step, 180)), steps=200)[0] is Verdict.CONTINUE
     assert controller.stage is Stage.TRAIN
-    return controller_for(controller.memory(), loss="negative-binomial", shape=(1000, 1000))
+    return controller_for(controller.memory(), loss="negative-binomial", shape=(20_000, 50))
 
 
 @pytest.mark.parametrize("pace", [-2e-4, 2e-4])

@@ -19,7 +19,7 @@ SHAPE = (60, 24, 16)
 
 
 def assert_as_good_as_the_truth(job, name, data, truth):
-    assert job.verdict is Verdict.CONVERGED and job.setbacks == 0
+    assert job.has_rested and job.setbacks == 0
     assert total_loss(name, data, job.factors()) < total_loss(name, data, truth)
 
 

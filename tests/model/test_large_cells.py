@@ -36,6 +36,7 @@ def test_listing_gives_up_where_the_cells_are_many():
 @pytest.mark.parametrize("work", [0, WORK_PER_ENTRY], ids=["drawn", "listed"])
 def test_huber_gauges_its_loss_whether_or_not_it_can_list_the_large_cells(monkeypatch, work):
     monkeypatch.setattr("elastic_cp.model.solvers.large_cells.WORK_PER_ENTRY", work)
+    monkeypatch.setattr("elastic_cp.model.training.groups.FEW_SLICES", 0)  # Or its last steps list all cells.
     job = fitted(planted("poisson", (400, 40, 20), 3, mean=0.1)[1], (2, 1, 1), rank=3, loss="huber:0.5")
     gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
     assert [each._steps.exact for each in job.replicas] == [bool(work)] * 2

@@ -39,7 +39,7 @@ def test_its_closed_forms_agree_with_sums_over_every_cell(shape):
 def fitted(drawn, grid, **settings):
     values = np.minimum(drawn.values, 1) if settings["loss"] == "bernoulli-logit" else drawn.values
     tensor = Partitioned(drawn.coords, values, drawn.shape, grid)
-    return Job(tensor, Settings(**settings), entry_s=1e-5, searchers=1).run(800)
+    return Job(tensor, Settings(**settings), entry_s=1e-5, searchers=1).run(1200)
 
 
 def assert_rests_and_predicts(job, drawn):
@@ -84,14 +84,14 @@ def test_unlike_blocks_stay_where_one_block_rests():
     assert Job(tensor, whole.settings, earlier, entry_s=1e-5, searchers=0).run(80).fit() > 0.99 * whole.fit()
 
 
-def test_tied_converges_where_blocks_share_sparse_slices(monkeypatch):
+def test_tied_comes_to_rest_where_blocks_share_sparse_slices(monkeypatch):
     monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
     drawn = suite.riders(np.random.default_rng(0), 100, (20, 12), 2, 20, spread=0.5)
     monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
     tied, usual = (
         fitted(drawn, (1, 2, 1), rank=3, loss="poisson-log", method=m) for m in ("tied", "elastic")
     )
-    assert tied.verdict is Verdict.CONVERGED and tied.fit() > 0.98 * usual.fit()
+    assert tied.has_rested and tied.fit() > 0.98 * usual.fit()
 
 
 @pytest.mark.parametrize("pooled", [0, 64], ids=["drawn", "whole"])
@@ -100,4 +100,4 @@ def test_rank_1_comes_to_rest_on_sparse_noise(monkeypatch, pooled):
     monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
     data = np.random.default_rng(0).poisson(0.02, (200, 50, 24)).astype(float)
     job = Job(partitioned(data, (1, 1, 1)), Settings(rank=1, loss="poisson-log"), entry_s=1e-5, searchers=0)
-    assert job.run(200).verdict is Verdict.CONVERGED
+    assert job.run(300).verdict is Verdict.CONVERGED

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.model import mask as masks
-from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring import zeros
 from elastic_cp.model.scoring.baseline import baseline
@@ -44,7 +43,7 @@ def check(job, x, w, null_means):
     least = masked.polished(loss, x, w, job.factors())
     # The reference lacks the log links' prior.
     assert reached - least < (0.03 if "-log" in loss else 0.01) * (null - least)
-    assert job.verdict is Verdict.CONVERGED
+    assert job.has_rested
 
 
 @pytest.mark.parametrize("shape", [DENSE, SPARSE])

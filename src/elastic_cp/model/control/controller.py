@@ -39,7 +39,7 @@ from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scalars import as_python
-from elastic_cp.model.solvers.steps import samples_zeros
+from elastic_cp.model.solvers.steps import LEAST_STEP, samples_zeros
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
 from elastic_cp.model.training.estimating import can_estimate
 from elastic_cp.model.training.groups import gauged_part, needs_confirming
@@ -343,7 +343,7 @@ class Controller:
         memory, self._problem = self._memory, replace(self._problem, thorough=True)
         memory.thorough_from, memory.confirming, memory.inertia = memory.passes, True, 1.0
         self._gauges, self._rise = self._gauges.anew(self._problem), RISE[not samples_zeros(self._problem)]
-        self._ungauged, self._heeded_drift = math.inf, 0.0
+        self._ungauged, self._heeded_drift, memory.step = math.inf, 0.0, min(memory.step, LEAST_STEP)
 
     def _has_waited_in_vain(self) -> bool:
         since = self._memory.thorough_from

@@ -103,7 +103,7 @@ class GeneralReplica:
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         with turns.taken(), denormals_flushed():
-            if plan.thorough != self._problem.thorough:
+            if plan.thorough != self._problem.thorough and not self._steps.exact:  # Or they draw nothing.
                 self._start_steps(replace(self._problem, thorough=plan.thorough))
             return self._train(plan, factors, stopped)
 
