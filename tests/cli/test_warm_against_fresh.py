@@ -86,10 +86,18 @@ def test_patterns_keep_their_numbers_on_new_weeks(
     before[name], after[name] = before.pop("station"), after.pop("station")
     modes = [name, "day", *["fare"] * bool(fares)]
     options = {"cluster": cluster, "loss": loss, "modes": modes, "value": "value"}
-    earlier = fit(before, RANK, tmp_path / "earlier", **options)
+    earlier = fit(before, RANK, tmp_path / "earlier", public=[name], **options)
     for seed in range(1, 4):
         warm = fit(after, RANK, tmp_path / str(seed), warm_start=earlier, seed=seed, **options)
         assert cosines(earlier.matrix(name), warm.matrix(name)).argmax(axis=1).tolist() == [0, 1, 2, 3]
+
+
+def test_a_warm_start_on_new_weeks_keeps_no_earlier_rows_of_private_riders(cluster, tmp_path):
+    before, after = (table("gamma", 0, first, 26) for first in (0, 26))
+    before["card"], after["card"] = before.pop("station"), after.pop("station")
+    options = {"cluster": cluster, "loss": "gamma", "modes": ["card", "day"], "value": "value"}
+    earlier = fit(before, RANK, tmp_path / "earlier", **options)
+    assert fit(after, RANK, tmp_path / "warm", warm_start=earlier, **options).summary.warm_start
     assert not list(tmp_path.glob("*/previous/card*"))
 
 

@@ -66,8 +66,11 @@ def test_a_restore_has_a_whole_confirmed_version(tmp_path, ledgers):
         with Cluster(machines.path) as cluster:
             dataset = cluster.dataset("taps")
             eventually(lambda: not dataset.show().keeps_files)
-            summary = cluster.submit(dataset, 1, modes=["rider", "station"]).finish(tmp_path / "out").summary
+            job = cluster.submit(dataset, 1, modes=["rider", "station"])
+            eventually(lambda: "dataset reopen" in (job.status().reason or ""))
             state = dataset.show()
+            dataset.reopen()
+            summary = job.finish(tmp_path / "out").summary
     assert state.restored_in == state.version >= 1
     due = versions[state.version]
     if not due.erased:  # The later backups know of the erasure, so the last change has repeated it.

@@ -88,5 +88,17 @@ async def add(world, weeks=2):
     await commit(world, *await begin(world, weeks))
 
 
+async def reopen(world):
+    """The operator's word after a restore."""
+    job, _ = await begin(world, weeks=0)
+
+    def change(old):
+        changes = (*old.changes, Changed(job=job, version=old.version + 1))
+        return old.followed_by(replace(old, reopened_in=old.version + 1, changes=changes))
+
+    await world.control.registry.update_dataset(NAME, change)
+    await world.control.delete(job)
+
+
 async def erase(world):
     await commit(world, *await begin(world), erases=True)

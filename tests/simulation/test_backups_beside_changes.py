@@ -1,6 +1,7 @@
 """Backups of running machines, taken one by one while a dataset changes, and restored in another world."""
 
 import asyncio
+import secrets
 from collections import Counter
 from datetime import date
 
@@ -37,6 +38,11 @@ def put_back(place, files, *, is_marked=True):
 
 def contents(place):
     return {name: file.data for name, file in place.platter.files.items()}
+
+
+def changing(**what):
+    change = Change(dataset=NAME, **what)
+    return Spec(inputs=(), options=InputOptions.for_new_job({}), settings=Settings(rank=1), change=change)
 
 
 class Backup:
@@ -101,6 +107,7 @@ class Backup:
             put_back(place, self.disks[place.id], is_marked=place.id not in self.unrestored)
 
         async def whole(world):
+            secrets.token_hex(1 << 20)  # Or a write could draw the token of one in the backup's world.
             for node in late:
                 world.place(node).kill()
             await asyncio.sleep(after_s)
@@ -130,8 +137,12 @@ class Backup:
             assert (version_files(restored).keys(), restored.rows_by_day) == self.versions[restored.version]
             assert not rest.lost(world, version_files(record))
             state = await state_of(world)
-            assert (state.copies.fewest, state.keeps_files, state.erasure) == (3, False, None)
+            assert (state.copies.fewest, state.keeps_files) == (3, False)
             assert f"has gone back to version {record.version}" in await notes(world)
+            assert state.erasure, "none is complete before the operator's word"
+            await finished(world, await world.control.submit(changing(reopens=True)))
+            await asyncio.sleep(30)
+            assert (await state_of(world)).erasure is None and "taps has gone back" not in await notes(world)
         return record and record.exists
 
 
@@ -149,15 +160,14 @@ def test_a_log_that_is_later_than_every_disk_goes_back_to_the_version_that_was_k
         for node in late:
             world.place(node).start()
         await asyncio.sleep(60)
-        assert await backup.check(world) and record_of(world).version == 1
+        assert record_of(world).version == 1 and await backup.check(world)
 
     (backup := Backup(0, ledger_last=True)).restore(story, late=late)
 
 
 def test_a_drop_that_is_given_as_the_restored_machines_start_holds_and_leaves_the_dataset_whole():
     async def story(world):
-        change = Change(dataset=NAME, before=(monday := date(2025, 3, 3)))
-        spec = Spec(inputs=(), options=InputOptions.for_new_job({}), settings=Settings(rank=1), change=change)
+        spec = changing(before=(monday := date(2025, 3, 3)))
         await finished(world, await world.control.submit(spec))
         await asyncio.sleep(60)
         assert record_of(world).before == monday and not rest.lost(world, version_files(record_of(world)))

@@ -33,6 +33,7 @@ from tests.simulation.stored_datasets import (
     names_of,
     on_disks,
     record_of,
+    reopen,
     state_of,
 )
 from tests.simulation.test_going_back import Backup, consent, outage
@@ -372,7 +373,10 @@ async def test_a_ledger_that_goes_back_to_files_that_are_gone_takes_the_version_
     await add(world)
     await go_back_over(world, erase)
     state = await state_of(world)
-    assert (state.version, state.restored_in, state.copies.fewest, state.erasure) == (2, 2, 3, None)
+    assert (state.version, state.restored_in, state.copies.fewest) == (2, 2, 3) and state.erasure
+    await reopen(world)
+    await asyncio.sleep(10)
+    assert (await state_of(world)).erasure is None
 
 
 @scenario()
@@ -416,7 +420,7 @@ async def test_a_record_that_cannot_be_decoded_keeps_its_files(world):
 
 
 @scenario()
-async def test_a_restored_dataset_says_so_until_the_next_erasure(world):
+async def test_a_restored_dataset_says_so_until_it_is_reopened(world):
     await add(world)
     await world.control.registry.update_dataset(NAME, lambda old: replace(old, keeps_files=True))
     for place in world.places:
@@ -424,10 +428,12 @@ async def test_a_restored_dataset_says_so_until_the_next_erasure(world):
         place.platter.put(f"{record_of(world).id}/restored/mark", b"")
         place.start()
     await only_named_files_are_left(world, 30)
-    assert "Later erasures cannot be applied" in await notes(world)
+    assert "has gone back to version 1" in await notes(world)
     await add(world)
     assert ((state := await state_of(world)).restored_in, state.keeps_files) == (1, False)
     await erase(world)
+    assert (await state_of(world)).restored_in == 1
+    await reopen(world)
     assert (await state_of(world)).restored_in is None
     await users.eventually(world, rest.litter)
 
@@ -444,7 +450,7 @@ async def test_a_machine_that_starts_long_after_a_restore_is_not_taken_for_anoth
     (late := world.places[-1]).kill()
     restore(world.places[:-1])
     await asyncio.sleep(30)
-    await erase(world)
+    await reopen(world)
     await keep_files(world.control)
     restore([late])
     await asyncio.sleep(30)

@@ -12,7 +12,16 @@ from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S
 from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S
 from tests.simulation import users
 from tests.simulation.scenarios import followers, scenario
-from tests.simulation.stored_datasets import add, erase, idle_job, names_of, on_disks, record_of, state_of
+from tests.simulation.stored_datasets import (
+    add,
+    erase,
+    idle_job,
+    names_of,
+    on_disks,
+    record_of,
+    reopen,
+    state_of,
+)
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.test_going_back import Backup, consent
 from tests.simulation.test_namesakes import FIRST, TWIN_AGAIN, hear, node, refused
@@ -125,8 +134,9 @@ async def test_the_note_of_undone_erasures_outlasts_the_nightly_add(world):
     await erase(world)
     await world.control.registry.update_datasets(lambda old: old.restored())
     await add(world)
-    assert "gone back to version 2. Later erasures cannot be applied" in await notes(world)
     await erase(world)
+    assert "has gone back to version 2" in await notes(world)
+    await reopen(world)
     assert "gone back" not in await notes(world)
 
 

@@ -143,4 +143,6 @@ def test_a_backup_by_the_releases_manual_is_restored_by_todays(release, tmp_path
             machine.start_by_command(file)
         with Cluster(file) as cluster:
             eventually(lambda: sum(node.alive for node in cluster.nodes()) == 3)
+            eventually(lambda: cluster.dataset(feed.name).show().restored_in)
+            cluster.dataset(feed.name).reopen()
             feed.check_and_go_on(cluster)

@@ -197,7 +197,7 @@ class Erased:
             if not is_erased[at]:
                 doubted.append(at)
                 met.near[digest] = _form(str(labels.slice(at, at + 1).to_list()[0]))
-        return is_erased, doubted
+        return is_erased, sorted({*doubted})
 
     def _near(self, labels: Labels, loose: Labels) -> Iterator[tuple[int, bytes]]:
         if labels.text is None:
