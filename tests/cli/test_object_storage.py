@@ -423,3 +423,9 @@ def test_a_job_that_is_deleted_during_its_export_gives_no_result_without_inputs(
         patch.setattr(site._control, "inputs", after_deletion)
         job.export(tmp_path / "out")
     assert not list(tmp_path.iterdir())
+
+
+def test_a_cold_fit_of_two_weeks_tells_its_changes_where_nodes_write_the_objects(bucket, site):
+    data = bucket.put("team/fortnight/taps.parquet", pa.concat_tables([taps(), taps(1)]))
+    result = site.submit(data, 3, modes=TAP_MODES).finish("s3://lake/team/fortnight/out")
+    assert len(result.summary.changes) == 3 and result.sums("own").over().item() == result.summary.total

@@ -95,6 +95,8 @@ async def export_into(
             rows = {mode: own for mode, own in rows.items() if mode in kept and not own.is_sample}
             summary = with_earlier_labels(summary, rows, judged)
             keep_previous(record, rows, folder)
+        if not exported.layout.has_earlier_weeks:
+            return
         # It goes on beside the writing of the long mode, unless it needs that.
         needs_long = any(summary.modes[summary.slice_mode] in own.labels for own in sums.values())
         needs_long |= bool(summary.made_from(summary.modes[summary.slice_mode])[1])

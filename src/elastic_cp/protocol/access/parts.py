@@ -83,9 +83,9 @@ class Parts:
             if mode in self.folders
         }
         rows, dictionary = (inventory.locate(folder, shard) for folder in self.sources)
-        # After a warm start the client compares the short modes, and any that may tell the days.
+        # To compare weeks, the client reads the short modes, and any that may tell the days.
         is_read = not self.is_long(shard) or layout.problem.shape[layout.grid.slice_mode] <= MOST_DATES
-        staging = None if layout.problem.warm and is_read else self._staging
+        staging = None if layout.has_earlier_weeks and is_read else self._staging
         call = self._control.network.call(
             holder.address, Render(rows, dictionary, modes, self.order, staging)
         )

@@ -14,7 +14,7 @@ from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.datasets import Change, Changed, Pin, Recognized, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Member, Party
 from elastic_cp.protocol.core.stored import Folder, Stored
-from elastic_cp.tensor.days.calendar import Rescaling, Time, weekday_bounds
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, Rescaling, Time, weekday_bounds
 from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.layout.grid import Grid, Sharding
 from elastic_cp.tensor.layout.needs import Memory
@@ -178,6 +178,11 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     memory: tuple[Memory, ...] = ()
     """What each block needs. Empty in a record from before that was kept."""
     dataset: VersionRead | None = None
+
+    @property
+    def has_earlier_weeks(self) -> bool:
+        """Of its own or from a warm start, so that its export tells what has changed."""
+        return self.problem.warm or (bool(self.days) and self.days[-1] - self.days[0] >= DAYS_A_WEEK)
 
     def rescaling(self, earlier: Earlier | None) -> Rescaling | None:
         """None unless both periods have whole days, in other numbers, and a mode tells their weekdays."""
