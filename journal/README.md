@@ -36,6 +36,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [skewed-blocks](skewed-blocks.md) | Unequal blocks and slow workers | Its cures are superseded by search and training |
 | [hubs](hubs.md) | Searching beside a giant station | Stands |
 | [choosing-the-rank](choosing-the-rank.md) | Scoring a small table's ranks on the same cells | Stands |
+| [intervals-only](intervals-only.md) | The predictive fit as an interval, ranks that tie, and the end of `stability` | Stands |
+| [confirming-a-rest](confirming-a-rest.md) | The audit's floor, and thorough steps before a small fit says converged | Stands |
+| [fitting-only-what-is-right](fitting-only-what-is-right.md) | Whole days and whole slices beside outages | Stands |
 
 ## Losses other than Poisson
 
@@ -97,6 +100,15 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [declared-folders](declared-folders.md) | Declared folders, in place of guessing where the input lives | Stands |
 | [manifests](manifests.md) | The exporter's list of files, and where it is checked | Stands |
 | [raw-taps](raw-taps.md) | Generating a feed in order of time, with known totals | Stands |
+| [the-stored-format](the-stored-format.md) | One new format for datasets, in two steps | Stands |
+| [what-a-row-is](what-a-row-is.md) | `--key` or `--no-key`, and one guard against overlapping exports | Stands |
+| [empty-cells](empty-cells.md) | Incomplete rows are stored, and counted exactly | Stands |
+| [nearly-empty-dates](nearly-empty-dates.md) | Named dates are held against the rows | Stands |
+| [mistyped-drops](mistyped-drops.md) | Guards against a slip in a date | Stands |
+| [declared-columns](declared-columns.md) | `--week-starts`, one clock, and other words in place of guesses | Stands |
+| [the-oldest-python](the-oldest-python.md) | Possessive repeats on early Python 3.11 | Stands |
+| [one-set-of-zone-rules](one-set-of-zone-rules.md) | A job carries its client's time zone rules | Stands |
+| [sound-input-that-was-refused](sound-input-that-was-refused.md) | Unused columns, Delta's case, padding, spare delimiters and archives | Stands |
 
 ## The protocol
 
@@ -125,6 +137,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [cheaper-failures](cheaper-failures.md) | Earlier verdicts, spare nodes, twins, and a trend that outlives an epoch | machines-that-go-and-come replaced its twins, and its waits but for paused nodes |
 | [cost-of-a-failure](cost-of-a-failure.md) | How often to save | Superseded by resuming-from-memory |
 | [slow-disk](slow-disk.md) | A slow disk deposed the leader | Stands |
+| [labels-in-files](labels-in-files.md) | Filters, lists and refusals lie on the nodes, and not in the ledger | Stands |
+| [erring-toward-erasing](erring-toward-erasing.md) | Zeros in ids, exact lists, and restores that wait for a word | Stands |
 
 ## Machines
 
@@ -148,6 +162,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [disk-ids](disk-ids.md) | A record off each disk, in place of `/etc/fstab` | Stands |
 | [ledger-rollbacks](ledger-rollbacks.md) | Stalling when the ledger has gone back | Stands |
 | [s3-as-modelled](s3-as-modelled.md) | Checksums, prefixes, ranges, repetitions and `If-Match` | Stands |
+| [deployment-gaps](deployment-gaps.md) | New volumes, etcd's releases, and which cluster is used | Stands |
 
 ## Results and answers
 
@@ -174,6 +189,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [named-periods](named-periods.md) | The user names the period | Stands |
 | [new-patterns](new-patterns.md) | Free components beside the earlier patterns | Stands |
 | [verifying-keys](verifying-keys.md) | Settling keys a second time, also across machines | Stands |
+| [comparing-counts](comparing-counts.md) | One comparison of observed counts, and its calibration | Stands |
+| [sums-in-results](sums-in-results.md) | The sums that a result keeps, and their cost | Stands |
 
 ## Testing
 
@@ -184,6 +201,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [simulator](simulator.md) | Its design, and the bugs that it found | Stands |
 | [fault-tests](fault-tests.md) | Checking the promises on real processes; every run | Stands |
 | [reviewing-the-native-code](reviewing-the-native-code.md) | Sanitizers, and an overflow in Python | Stands |
+| [limits-of-any-system](limits-of-any-system.md) | Expected failures that became tests of what happens | Stands |
 
 ## Runs at full size
 

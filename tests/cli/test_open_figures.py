@@ -13,10 +13,6 @@ from tests.client.handmade import even_matrices, write_result
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-def still(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, reason=reason, raises=raises)
-
-
 @pytest.fixture(scope="module")
 def first(cluster):
     return fit(week(0), 3, cluster=cluster, modes=MODES)

@@ -123,10 +123,6 @@ def test_a_new_marker_is_held_against_the_stored_keys(cluster, tmp_path, kind):
             command(missing=["-1"], drop_incomplete=True)
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, reason=f"journal/bugs/{name}.md")
-
-
 @pytest.mark.parametrize(
     ("column", "cell", "marker"),
     [("time", "1970-01-01 00:00:00", "1970-01-01 00:00:00"), ("station", "NA", "")],
