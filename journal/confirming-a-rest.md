@@ -21,9 +21,10 @@ So the fault fades by about 6,000 slices, and the border was set at 16,384.
 | Drawn thorough steps on 300 x 150 x 120, four seeds | `beta` | `beta:1.5` |
 |---|---|---|
 | A first version | 25, 10, 35, 14%, all "converged" | All `stopped` |
-| With more draws | 7, 18, 8% and one `stopped` | All `stopped` |
+| A later one | 7, 18, 8% and one `stopped` | All `stopped` |
 
-@AU@
+On the final code, with three new seeds of the four worst losses on the first two shapes, all 24 fits converged, and the worst group could gain 5%.
+
 **What failed.** Thorough steps that began at the training's step size threw a `huber` fit far off for some exchanges, from 0.035 to 0.016, before it came back. They now begin at the least step.
 
 **The cost.** Such a fit takes several times as long: 25 to 55 s of a core in the last table, where those in the first took 1 to 15 s. Poisson and Gaussian fits draw no zeros, and are unchanged.

@@ -9,54 +9,33 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
-| [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
-| [A dataset's long list can stop a ledger on thin links](a-datasets-long-list-stops-a-ledger-on-thin-links.md) |  |
 | [A ledger of three survives no further fault during `cluster replace`](a-fault-during-a-replacement-stops-a-ledger-of-three.md) |  |
-| [A file that is cut within a busy minute is refused](a-file-cut-within-a-busy-minute-is-refused.md) |  |
-| [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
-| [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
-| [A late file in a feed's second dated folder needs a word](a-late-file-in-the-second-folder-needs-a-word.md) |  |
-| [A log link diverges where a slice has far more cells than the tensor has nonzeros](a-log-link-diverges-on-vast-slices.md) |  |
-| [Under `huber`, a lone slice of outliers takes components](a-lone-slice-of-outliers-takes-components.md) |  |
-| [A part of the input passed for the whole](a-part-passed-for-the-whole-input.md) |  |
-| [A purged archive holds up files whose names do not sort by time](a-purged-archive-holds-up-unordered-names.md) |  |
-| [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
-| [A rarely observed row stays near its warm start's level](a-rarely-observed-row-stays-low.md) |  |
-| [A release's adds recorded too little for two checks](a-releases-adds-recorded-too-little.md) |  |
-| [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
-| [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
-| [A wholly superseded file can take back corrections when it is rewritten](a-wholly-superseded-file-can-take-back-corrections.md) |  |
 | [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |
-| [An add refuses cash taps that share no row with the stored ones](an-add-refuses-disjoint-cash-taps.md) |  |
-| [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
-| [Rows that lack a filter's own column are not counted as incomplete](an-empty-cell-of-a-filter-is-not-incomplete.md) |  |
-| [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
-| [A card that a filter named stayed in the ledger's log after its erasure](an-erased-card-stays-in-the-ledgers-log.md) |  |
-| [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
-| [`anomalies` goes by days of issue if most cards are used on that day](cards-issued-on-the-day-set-the-clock.md) |  |
-| [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
-| [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
-| [Incomplete rows are spread evenly over filters and days, and count after their repair](incomplete-rows-are-spread-too-evenly.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
-| [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) | model 40 |
+
+## Limits of any system
+
+| Bug | Cases |
+|---|---|
+| [A damaged copy counts as a copy until it is read](a-damaged-copy-counts-until-it-is-read.md) | cluster 9 |
+| [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
+| [A ledger that went back while no node ran could pass unseen](a-ledger-that-goes-back-can-pass-unseen.md) | cluster 11 |
+| [Under `huber`, a lone slice of outliers takes components](a-lone-slice-of-outliers-takes-components.md) |  |
+| [A part of the input passed for the whole](a-part-passed-for-the-whole-input.md) |  |
+| [A person's name that ten riders share is shown in a column called `station`](a-shared-name-cannot-be-told-from-a-station.md) |  |
+| [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
+| [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
+| [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
+| [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
+| [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
 | [A dataset is lost if machines vanish faster than their files are copied](machines-can-go-faster-than-the-repair.md) | cluster 2 |
-| [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
-| [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
-| [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
-| [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [Small misreadings and false refusals from the records](small-silent-misreadings.md) | input-24 |
-| [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
-| [Of several ranks, the wrong one can be kept](the-wrong-rank-can-be-kept.md) |  |
 | [A save waits for a slow holder, or has only two copies, where no other machine can step in](three-machines-cannot-keep-both-promises.md) |  |
-| [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
-| [Two empty disks can hide an erasure from a restore](two-empty-disks-hide-an-erasure.md) |  |
-| [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
-| [An id that differs in the zeros before its first group erases nobody](zeros-before-a-first-group-erase-nobody.md) |  |
 
 ## Fixed
 
@@ -98,6 +77,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A dataset's filter moved with a fit's days](a-datasets-filter-moved-with-a-fits-days.md) |  |
 | [A dataset's fit compared options and not rows](a-datasets-fit-compared-options-and-not-rows.md) |  |
 | [A dataset's fit said `loaded` on three machines while its tiles were on two](a-datasets-fit-was-loaded-on-two-copies.md) |  |
+| [A dataset's long list can stop a ledger on thin links](a-datasets-long-list-stops-a-ledger-on-thin-links.md) |  |
 | [A change waited for ever, and a late machine passed for a second restore](a-datasets-operator-was-misled.md) |  |
 | [A dataset's outage is spread over all days in a fit by its column of dates](a-datasets-outage-is-spread-over-a-column-of-dates.md) |  |
 | [A dating column that is no mode was half used](a-dating-column-that-is-no-mode-was-half-used.md) |  |
@@ -108,6 +88,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Two nodes of a machine that nobody could call passed the lease between them](a-deaf-machines-nodes-passed-the-lease-between-them.md) |  |
 | [After a restore, each deleted dataset had a note that never ended](a-deleted-dataset-got-a-note-after-a-restore.md) |  |
 | [An upload went on after its job was deleted](a-deleted-upload-went-on.md) |  |
+| [A deposed leader overwrote a record after the ledger went back](a-deposed-leader-overwrote-a-record.md) |  |
 | [A deposed leader's handlers never returned](a-deposed-leaders-handlers-never-returned.md) |  |
 | [A disk that came after the nodes' start is missed only if a listing has led into it](a-disk-that-no-listing-reached-is-not-missed.md) |  |
 | [`status JOB` from a distant client showed a false stall](a-distant-client-saw-a-false-stall.md) |  |
@@ -123,6 +104,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A long faint table overran `--time-limit` by minutes](a-faint-table-overran-its-time.md) |  |
 | [On full links, a machine that lost its large packets showed after more than 5 s](a-fault-on-full-links-shows-late.md) | cluster 6 |
 | [A block that came back from its copy forgot its unknown cells](a-fetched-block-forgot-its-unknown-cells.md) | core-1a, core-1b |
+| [A file that is cut within a busy minute is refused](a-file-cut-within-a-busy-minute-is-refused.md) |  |
 | [A file that was rewritten during the first read, with its time put back, gave a mixture](a-file-rewritten-during-the-first-read.md) |  |
 | [A file that moves to the folder above takes back its corrections](a-file-that-moves-up-takes-back-its-corrections.md) |  |
 | [A file that was sent again was skipped](a-file-that-was-sent-again-was-skipped.md) | datasets-7, review-6, record-1a, record-1b |
@@ -130,6 +112,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A file from which an erased rider was removed is refused as changed](a-file-without-its-erased-rider-is-refused.md) |  |
 | [One file without seconds let a repeated day into a dataset](a-file-without-seconds-let-a-repeated-day-in.md) | datasets-3a, datasets-3b |
 | [The filling of a dark station was reported as a component's fall](a-filled-station-was-taken-off-a-component.md) |  |
+| [A last day that `--where` has emptied is not in an unnamed period](a-filter-can-empty-an-unnamed-end.md) |  |
 | [A filter's hash of a rider outlives the rider's erasure](a-filters-hash-outlives-an-erasure.md) |  |
 | [A finalizer deadlocked a node, and an add hung with no fault](a-finalizer-deadlocked-a-node.md) |  |
 | [A fit converged two passes after a recovery, while its loss was rising](a-fit-converged-on-a-rising-loss-after-a-recovery.md) |  |
@@ -152,6 +135,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Every listing waited for a hung disk, and showed no stall](a-hung-listing-was-awaited-in-silence.md) |  |
 | [`safe to stop` counted a ledger host whose etcd did not run](a-hung-member-counted-for-safe-to-stop.md) |  |
 | [A read that hung below a relay was waited for twice](a-hung-read-was-waited-for-twice.md) |  |
+| [Under a time limit, ranks were compared by how far their stand-ins had got](a-hurried-stand-in-chose-the-rank.md) |  |
 | [A job failed as bad input while the machines that mount its folder were down](a-job-failed-while-its-folders-machines-were-down.md) |  |
 | [With a dead name in the roster, a job that could never fit stalled](a-job-that-could-never-fit-stalled.md) |  |
 | [A job that gave way to one with priority was called stalled](a-job-that-gave-way-was-called-stalled.md) |  |
@@ -167,6 +151,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A data disk that was mounted after the start left the nodes unable to read or write](a-late-data-disk-left-the-nodes-unable-to-write.md) |  |
 | [On a server that ignores `If-Match`, a delete that lands late can remove a later `result.json`](a-late-delete-on-a-server-without-conditions.md) | clients-1 |
 | [A late file beat an archived correction](a-late-file-beat-an-archived-correction.md) |  |
+| [A late file in a feed's second dated folder needs a word](a-late-file-in-the-second-folder-needs-a-word.md) |  |
 | [A late marker missed times and dropped rows](a-late-marker-misses-times-and-dropped-rows.md) |  |
 | [A machine whose shared mount came after its nodes' start stalled every job once it died](a-late-mount-was-not-known-once-its-machine-died.md) |  |
 | [A request that landed late opened an export to object storage again](a-late-request-opened-an-export-again.md) |  |
@@ -176,16 +161,15 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A refused add advised options that only the first add may give](a-later-add-advised-options-of-the-first.md) |  |
 | [A later --dated-by made sound results fail](a-later-dated-by-failed-sound-results.md) |  |
 | [A leader that outlived a restore of the ledger deleted restored files, and ran no job that had gone back](a-leader-outlived-a-ledger-that-went-back.md) | restore-4, operator-9, history-8 |
-| [A ledger host that is restored with its memory votes with an old log](a-ledger-host-restored-with-its-memory-votes.md) |  |
 | [One ledger host that lost its large packets could stop the whole ledger](a-ledger-host-that-loses-large-packets-stops-the-ledger.md) |  |
 | [A ledger host whose name resolved late never ran its member](a-ledger-host-whose-name-resolved-late-never-ran-its-member.md) | operator-11 |
 | [The manual's replacement began with a drain, which a ledger host without nodes refuses](a-ledger-host-without-nodes-had-no-steps-for-its-replacement.md) |  |
-| [A ledger that went back while no node ran could pass unseen](a-ledger-that-goes-back-can-pass-unseen.md) | cluster 11 |
 | [A link is refused as a pipe if its disk is mounted during the listing](a-link-whose-disk-comes-in-a-listing-is-refused.md) |  |
 | [A loaded job did not outlive two machines just after a save](a-loaded-job-did-not-outlive-two-machines.md) | cluster 23 |
 | [A loaded job was not cut anew when no survivor could train two blocks](a-loaded-job-is-not-cut-anew.md) |  |
 | [The backup of a local cluster was only a link to it](a-local-backup-was-only-a-link.md) |  |
 | [A local cluster said `loaded` although it still needed the input](a-local-cluster-said-loaded-without-copies.md) |  |
+| [A log link diverges where a slice has far more cells than the tensor has nonzeros](a-log-link-diverges-on-vast-slices.md) |  |
 | [A log link does not come to rest where it equals the null model](a-log-link-does-not-rest-on-noise.md) |  |
 | [Under a log link, `predictive_fit` was 0.1 to 0.4 too low on real trips](a-log-links-predictive-fit-was-far-too-low.md) |  |
 | [Under a log link, the sample missed clusters that had no anchor](a-log-links-sample-misses-clusters.md) |  |
@@ -231,13 +215,17 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A job with priority waited for the jobs that stood still for it](a-priority-job-waited-for-those-it-stopped.md) | core-4 |
 | [A file that was moved to `processed/` took back its corrections](a-processed-file-took-back-its-corrections.md) |  |
 | [With `https_proxy` set, the ledger never served](a-proxy-setting-stopped-the-ledger.md) |  |
+| [A purged archive holds up files whose names do not sort by time](a-purged-archive-holds-up-unordered-names.md) |  |
 | [With all nodes down, a queued job was not shown as `stalled`](a-queued-job-without-nodes-was-not-stalled.md) |  |
 | [A working week's quiet Monday was taken for late rows](a-quiet-monday-was-taken-for-late-rows.md) |  |
+| [Of several ranks without a figure, the one that fitted outliers was kept](a-rank-that-fitted-outliers-was-kept.md) |  |
 | [A rank without a predictive fit paid its whole error, and one that was never measured counted as 0](a-rank-without-a-figure-paid-its-whole-error.md) |  |
 | [A warm start put a rare new label on other cards](a-rare-new-label-lands-on-other-cards.md) |  |
+| [A rarely observed row stays near its warm start's level](a-rarely-observed-row-stays-low.md) |  |
 | [An add failed as "deleted or changed" when neither was so](a-read-error-failed-an-add-as-deleted.md) | review-17, record-3 |
 | [A refusal named the node's copy of an uploaded file](a-refusal-named-the-nodes-copy-of-an-upload.md) |  |
 | [A refusal for size could say that 2.1 GB does not fit in 2.1 GB](a-refusal-said-that-x-does-not-fit-in-x.md) |  |
+| [A release's adds recorded too little for two checks](a-releases-adds-recorded-too-little.md) |  |
 | [A release's dataset kept that release's readers](a-releases-dataset-kept-its-readers.md) |  |
 | [A release's digest took another rider, by chance](a-releases-digest-took-another-rider-by-chance.md) |  |
 | [A hung share that is mounted anew keeps a job stalled for minutes](a-remount-is-noticed-late.md) |  |
@@ -271,6 +259,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [With two zones, a slow save named healthy machines](a-slow-keeper-was-not-named.md) |  |
 | [An overdue version blamed "a disk or a link", and named no machine](a-slow-save-named-no-machine.md) |  |
 | [A small new station redrew patterns at a generous rank](a-small-new-station-redrew-patterns.md) |  |
+| [`huber:0.25` fills in thinned counts at 0.3 of their level](a-small-threshold-fills-in-too-low.md) |  |
 | [A small warm-started job never said `loaded`](a-small-warm-job-never-said-loaded.md) | history-11 |
 | [A spare component was listed as collapsed in steady weeks](a-spare-component-collapsed-in-steady-weeks.md) |  |
 | [A native library that was built from older sources was loaded](a-stale-native-library-was-loaded.md) |  |
@@ -285,6 +274,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A subfolder of corrections stopped every add](a-subfolder-of-corrections-stopped-every-add.md) |  |
 | [A sum left out the machines that a new leader had not yet heard of](a-sum-trusted-a-new-leaders-list-of-nodes.md) |  |
 | [`anomalies --cluster` waits silently and without end behind stalled jobs](a-sum-waited-behind-stalled-jobs.md) |  |
+| [A superseded coordinator could fix an old version's files](a-superseded-coordinator-fixed-an-old-version.md) |  |
 | [One lost machine stalled a loaded fit for good](a-survivor-needed-room-to-build-all-its-blocks.md) |  |
 | [A `fit` that was suspended took its own sleep for a stall, and an export gave up on the ledger after 30 s](a-suspended-client-threw-its-fit-away.md) |  |
 | [A warm start of a table by week renumbered its patterns](a-table-by-week-renumbered-its-patterns.md) |  |
@@ -302,6 +292,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A warm start on new weeks converged at the null model](a-warm-start-on-new-weeks-made-all-components-one.md) | losses-1a, losses-1b |
 | [A warm start put most of a new fare on cards that never use it](a-warm-start-put-a-new-fare-on-other-cards.md) | pages-8 |
 | [A warm start gave a pattern that was still there another component's number](a-warm-start-renumbered-patterns.md) | analyst-12, fits-8 |
+| [A wholly superseded file can take back corrections when it is rewritten](a-wholly-superseded-file-can-take-back-corrections.md) |  |
 | [A wild model's score held up the fit for half a minute](a-wild-models-score-held-up-the-fit.md) |  |
 | [A wiped machine was `up` before its copies were back, so replacing the next one lost jobs](a-wiped-machine-was-up-before-its-copies-were-back.md) |  |
 | [A row that `strip` withheld read as a change](a-withheld-row-read-as-a-change.md) |  |
@@ -319,6 +310,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [With --allow-overlap, an add counted a file and its compressed copy](an-add-counted-a-compressed-copy.md) |  |
 | [An add took a file that may have merged `07` into `7`](an-add-merged-07-into-7.md) |  |
 | [An add of keys of 512 bytes or more exceeds `--memory`](an-add-of-very-long-keys-exceeds-the-memory.md) |  |
+| [An add refuses cash taps that share no row with the stored ones](an-add-refuses-disjoint-cash-taps.md) |  |
 | [An add skipped files of one row](an-add-skipped-files-of-one-row.md) | datasets-17 |
 | [An add took a misspelled filter](an-add-took-a-misspelled-filter.md) | datasets-4a, datasets-4b |
 | [An add was confirmed within one zone while another was up](an-add-was-confirmed-within-one-zone.md) | upkeep-3 |
@@ -331,8 +323,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`resume --lose-history` did nothing before a node had noticed the loss](an-early-consent-to-lost-history-is-dropped.md) |  |
 | [An etcd that confirms a write before it is on disk was accepted](an-early-etcd-confirmed-writes-too-soon.md) | restore-8 |
 | [A replacement that once started too early stayed refused](an-early-replacement-stayed-refused.md) | upkeep-8 |
+| [Rows that lack a filter's own column are not counted as incomplete](an-empty-cell-of-a-filter-is-not-incomplete.md) |  |
 | [A Delta table's partition was fitted with its superseded rows, because one empty page was taken for an empty prefix](an-empty-page-ended-a-listing.md) | clients-13 |
 | [Under a log link, `transform` gave an empty sample extreme weights](an-empty-sample-got-extreme-weights.md) |  |
+| [A card that a filter named stayed in the ledger's log after its erasure](an-erased-card-stays-in-the-ledgers-log.md) |  |
 | [An erasure ended while a stopped machine had the rows](an-erasure-ended-while-a-stopped-machine-had-the-rows.md) |  |
 | [A large erasure failed on full disks](an-erasure-needs-room.md) |  |
 | [After a restore, an erasure overlooked files that the ledger did not know](an-erasure-overlooked-files-without-a-record.md) |  |
@@ -395,6 +389,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`beta` drifted down on very sparse noise](beta-drifts-down-on-sparse-noise.md) |  |
 | [`beta` did not converge on eight large, very sparse modes](beta-on-many-sparse-modes.md) | fits-5 |
 | [Brackets in a folder's name were taken for a wildcard](brackets-in-a-folders-name-were-a-wildcard.md) | input-13 |
+| [`anomalies` goes by days of issue if most cards are used on that day](cards-issued-on-the-day-set-the-clock.md) |  |
 | [A dataset's fit on some of the nodes silenced the leader](choosing-readers-silenced-the-leader.md) | scale-3 |
 | [Distinct taps of one minute were refused as repeats](close-taps-were-refused-as-repeats.md) |  |
 | [Closed and absent dates counted as observed](closed-and-absent-dates-counted-as-observed.md) | answers-3, answers-8a, answers-8b, answers-11 |
@@ -464,6 +459,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Hubs in two modes hid patterns](hubs-in-two-modes.md) |  |
 | [Ids reached a report and a stripped result](ids-in-reports.md) | pages-5, analyst-3, analyst-8, analyst-19 |
 | [Ids that had been through floating point were merged or split](ids-rounded-by-floating-point.md) | input-4 |
+| [Incomplete rows are spread evenly over filters and days, and count after their repair](incomplete-rows-are-spread-too-evenly.md) |  |
 | [A warm start, `assign` and `anomalies` dropped options that they were to inherit](inherited-options-dropped.md) | input-6, analyst-4, analyst-7, analyst-15 |
 | [`inspect` listed the dates of a dense personal column](inspect-listed-personal-dates.md) |  |
 | [Keys in a read-only Secret volume were refused, with advice that could not work](keys-in-a-secret-volume-were-refused.md) |  |
@@ -476,6 +472,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Late rows before a period of five days counted as a whole day](late-rows-before-five-days-were-a-day.md) |  |
 | [Late rows hid repeats in crowded minutes](late-rows-hid-repeats-in-crowded-minutes.md) |  |
 | [In a dataset without cards, late rows were taken for repeats](late-rows-without-cards-were-taken-for-repeats.md) |  |
+| [A dataset misread or refused files that were written otherwise than its first](later-adds-were-misread.md) | model 40 |
 | [Later commands dropped dark rows in silence](later-commands-dropped-dark-rows-in-silence.md) |  |
 | [Later input was refused without words that work](later-input-was-refused-without-words-that-work.md) |  |
 | [Machines that joined after a listing were taken to have its files, so their real holders could go](later-machines-were-taken-to-have-the-input.md) |  |
@@ -503,6 +500,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`negative-binomial` ended up to 19% short on large counts, or diverged](negative-binomial-fell-short-on-large-counts.md) | fits-4, fits-5 |
 | [`negative-binomial` reported a wrong loss on large counts](negative-binomial-loss-cancelled.md) | clients-17 |
 | [`negative-binomial` ran away at a high rank](negative-binomial-ran-away-at-a-high-rank.md) |  |
+| [New cards without habits count as growth of the old patterns](new-cards-without-habits-count-as-growth.md) |  |
 | [`assign` and `anomalies` added up a new column of prices](new-column-of-prices-added-up.md) |  |
 | [With a mode of dates, the same taps a week later moved 35% between components](new-dates-spoke-for-no-pattern.md) | analyst-14 |
 | [In `track` and `score`, labels that are new in every period counted against the patterns](new-labels-counted-against-the-patterns.md) |  |
@@ -549,6 +547,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`poisson-log` failed as diverging on ordinary sparse counts, and gave no result](poisson-log-kept-diverging.md) | fits-11 |
 | [`poisson-log` ended 30% short on some tensors](poisson-log-rested-at-a-poor-optimum.md) | fits-13 |
 | [`predict` did not read labels as `fit` had](predict-missed-labels.md) | clients-10 |
+| [A `predictive_fit` that is given can still be 0.02 to 0.04 off](predictive-fit-can-still-miss-its-error.md) | pages-9 |
 | [`predictive_fit` was far off on small dense tables, most of all under the Bernoulli losses](predictive-fit-is-far-off-on-small-dense-tables.md) |  |
 | [On a small, sparse week `predictive_fit` was 0.028 too low](predictive-fit-scored-a-worse-model.md) | pages-9 |
 | [Rare Parquet column types ended a job with an internal error](rare-column-types-crashed.md) | input-14 |
@@ -562,6 +561,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Fetches had fixed time limits: too long for a paused node, and too short for a slow link](repair-waited-for-a-paused-node-and-never-ended-on-a-slow-link.md) | history-3, history-9, storage-11 |
 | [Repeated keys and wide files exceeded `--memory`](repeated-keys-and-wide-files-exceeded-the-memory.md) | loader-10a, loader-10b |
 | [Repeats in crowded minutes pass for chance](repeats-in-crowded-minutes-pass-for-chance.md) |  |
+| [Without a key, some repeats were missed and others imagined](repeats-missed-and-imagined.md) |  |
 | [Undated repeats, and a few dated ones, passed between adds](repeats-passed-between-adds.md) | cluster 16 |
 | [A client that reached no leader took restarted nodes for down, and could not upload](restarted-nodes-counted-as-down-without-a-leader.md) |  |
 | [`result.json` was synced by a descriptor that need not see the write's error](result-json-was-synced-by-another-descriptor.md) |  |
@@ -588,10 +588,12 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A second header that differed by a byte was fitted as a row](second-header-read-as-a-row.md) | input-5 |
 | [Rows that two files shared were counted twice](shared-rows-counted-twice.md) | input-10, input-11, input-20, input-18 |
 | [With fsyncs of 1.4 s, a command could use up its 30 s](slow-fsyncs-change-the-ledgers-leader.md) | cluster 28 |
+| [A converged fit of a small tensor fails the audit on a 512th of its slices](small-groups-fail-the-audit.md) | fits-14, fits-15, fits-16, fits-17a, fits-17b |
 | [A large job loaded again and again beside small ones](small-jobs-evicted-a-large-load.md) |  |
 | [Some moves still took back corrections unasked](some-moves-still-take-back-corrections.md) |  |
 | [The backup script refused three kinds of sound backup](sound-backups-were-refused.md) |  |
 | [On dense tables, `predictive_fit` was up to 0.06 too high at too high a rank](spare-components-inflated-the-predictive-fit.md) |  |
+| [`stability` gives 0.8 or more to some components that vary between seeds](stability-passes-components-that-vary.md) |  |
 | [A stall outlasted the return of a dataset's file, and the emptying of one disk](stalls-outlasted-a-file-and-a-disk.md) | review-15 |
 | [During a rollback's stall, `status` advised deleting a dataset that could be recovered](status-advised-deleting-after-a-rollback.md) |  |
 | [`status` advised giving up the very host that it ran on](status-advised-giving-up-the-host-that-it-ran-on.md) | operator-4 |
@@ -622,15 +624,18 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [The first warm start after the upgrade reopened an outage](the-upgrade-reopened-an-outage.md) |  |
 | [A warm result shared the earlier one's private dates and staff](the-warm-start-was-shared-unjudged.md) |  |
 | [Run twice, the weekly script started from its own week and overwrote it](the-weekly-script-overwrote-its-own-week.md) | restore-6a, restore-6b |
+| [Of several ranks, the wrong one can be kept](the-wrong-rank-can-be-kept.md) |  |
 | [Thinned cells raised the rank that `huber` kept](thinned-cells-raised-hubers-rank.md) |  |
 | [`1.200` beside `3,5` was read as 1.2, unless the delimiter was a semicolon](thousands-read-as-a-fraction.md) | input-19 |
 | [`--method tied --pull 0` ended with an internal error](tied-pull-of-zero.md) | fits-7 |
 | [Times were moved to another hour or day by the way that their format was matched](times-in-the-wrong-hour.md) | input-2, input-8, input-19 |
+| [On small dense tables, too low a rank was kept](too-low-a-rank-was-kept-on-small-dense-tables.md) |  |
 | [`track` showed a closed day as a fall](track-showed-a-closed-day-as-a-fall.md) |  |
 | [`track` took fare codes for days](track-took-fare-codes-for-days.md) |  |
 | [Under a log link, `ElasticCP.transform` of a sample depended on the other samples](transform-depended-on-the-batch.md) | connectors-7a, connectors-7b |
 | [Under a log link, `transform` was not the fitted model where the samples are not the longest mode](transform-of-wide-data-is-not-the-fitted-model.md) |  |
 | [Two dates of late rows counted as whole days](two-dates-of-late-rows-were-days.md) |  |
+| [Two empty disks can hide an erasure from a restore](two-empty-disks-hide-an-erasure.md) |  |
 | [Two hangs of the input in a row kept a job from ending in time](two-hangs-in-a-row-outlasted-a-seed.md) |  |
 | [Two large jobs ran at once](two-large-jobs-ran-at-once.md) |  |
 | [A machine that briefly had a ledger host's name fought for its seat without end](two-machines-fought-for-a-ledger-seat.md) | upkeep-4 |
@@ -647,8 +652,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`verify` never checked `standard_error`, and could not see the error of the job's sample](verify-trusted-the-sample-and-its-error.md) |  |
 | [`wait` and `export` that began without the ledger gave up after 30 s, whatever `--stall-timeout` said](wait-and-export-begun-without-the-ledger-gave-up.md) |  |
 | [A job that waited through an upgrade failed on a question that its release did not ask](waiting-job-asked-new-questions.md) |  |
+| [A column `weekday` that counts from Sunday is misnamed](weekdays-from-sunday-are-misnamed.md) |  |
 | ["What changed" and the warnings guessed from a mode's name what it was](what-a-mode-is-was-guessed-from-its-name.md) | analyst-1, analyst-6, analyst-10, pages-1 |
 | [Wide rows took a load over `--memory`](wide-rows-exceeded-the-memory.md) |  |
 | [A restore of the only ledger host undid an erasure in silence](workers-vouched-for-a-restored-ledger.md) |  |
 | [Workers without their disks were `up` and `safe to stop`](workers-without-their-disks-were-up-and-safe.md) |  |
 | [A stretch of zero bytes deep in a text file hid the rows that it had replaced](zero-bytes-hid-rows.md) | input-12 |
+| [An id that differs in the zeros before its first group erases nobody](zeros-before-a-first-group-erase-nobody.md) |  |
