@@ -4,7 +4,7 @@
 
 **The method** is in `client/changes/`, and [docs/comparing.md](../docs/comparing.md) explains it and has the final figures. Counts are quasi-Poisson. A label's deviate is the signed root of the deviance, against the shift of the other labels. Its dispersion is the largest of four estimates, each pooled in classes of size, and their degrees of freedom give Student's t. The allowance is Bonferroni's, for one false report in a hundred.
 
-Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The docs' figures are of the seed 6151, which came after the last change but the one for erasures. The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
+Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The docs' figures are of the seed 8191, which came after the last change. The seed 6151, one change earlier, gave much the same, but was worse on the bikes' move (94.2% found) and on one earlier week of `generate` (12.5% and 10% listed anything). The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
 
 ## What each step gave
 
