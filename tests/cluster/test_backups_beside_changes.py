@@ -42,6 +42,11 @@ def test_a_restore_has_a_whole_confirmed_version(tmp_path, ledgers):
         machines[5].start()
         machines.wait_ready()
 
+    def whole_and_erased():
+        """The state, once the cluster has chosen a version that the disks have, and repeated the erasure."""
+        state = dataset.show()
+        return state.confirmed and state.copies.fewest and state.erased_in and state
+
     def script(block, machine):
         follow(block, DATA=machine.data_dir, BACKUP=tmp_path / f"{machine.name}.tgz")
 
@@ -67,8 +72,8 @@ def test_a_restore_has_a_whole_confirmed_version(tmp_path, ledgers):
             dataset = cluster.dataset("taps")
             eventually(lambda: not dataset.show().keeps_files)
             job = cluster.submit(dataset, 1, modes=["rider", "station"])
-            eventually(lambda: "dataset reopen" in (job.status().reason or ""))
-            state = dataset.show()
+            state = eventually(whole_and_erased)
+            assert job.status().dataset_version is None
             dataset.reopen()
             summary = job.finish(tmp_path / "out").summary
     assert state.restored_in == state.version >= 1
