@@ -9,6 +9,8 @@ import dataclasses
 import math
 from collections.abc import Sequence
 
+import msgspec
+
 from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.results import label_tables
@@ -29,7 +31,7 @@ def to_be_summed(
 
     `unknown` lists the later input's outages.
     """
-    lists = [unknown, *(each.summary.reading().unknown for each in results)]
+    lists = [unknown, *(msgspec.convert(each.summary.options, InputOptions).unknown for each in results)]
     named = {column.lower() for own in lists if own for column in own.columns}
     first, clock, doubts = results[0], asked.clock, list(map(doubts_of, results))
     told = {*asked.modes, *((clock.days, clock.hours) if clock else ())}

@@ -17,6 +17,7 @@ from elastic_cp.client.results.layout import Replaced
 from elastic_cp.client.results.staging import sync_removal
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.source import InputOptions
 
 
 class Erased(msgspec.Struct, frozen=True):
@@ -69,7 +70,7 @@ def erase(
 
 
 def _erasure(folder: ResultFolder, lists: Mapping[str, list[str]], exact_labels: bool) -> Erasure:
-    options = folder.summary.reading()
+    options = msgspec.convert(folder.summary.options, InputOptions)
     known = [*folder.modes, *(own.name for own in options.where)]
     known += options.unknown.columns if options.unknown else ()
     for name in (name for name in lists if name.lower() not in map(str.lower, known)):
