@@ -17,6 +17,7 @@ from elastic_cp.client.results.summary import Summary
 from tests.cli.running import COMMAND, run, run_json, taps, with_outage
 
 DOCS = Path(__file__).parents[2] / "docs"
+WEEK_2_COMPARED = "Mon 2025-03-17 to Sun 2025-03-23, against Mon 2025-03-10 to Sun 2025-03-16"
 
 
 def blocks(page, language):
@@ -88,7 +89,7 @@ def follow_the_weekly_script(desk, page):
             ["bash", "-c", stand_ins + script], cwd="results", env=os.environ | settings, check=True
         )
     assert (desk / "results/latest").resolve().name == "week-2"
-    assert "Similarity" in (desk / "results/latest/report.html").read_text()
+    assert WEEK_2_COMPARED in (desk / "results/latest/report.html").read_text()
     assert run_json("jobs", "--cluster", "team") == []
 
 

@@ -32,7 +32,8 @@ def test_a_second_run_starts_from_the_week_before_and_a_bad_one_changes_nothing(
     assert second["warm_start"]["job"] == again["warm_start"]["job"] == first["job"]
     assert again["job"] != second["job"]
     assert (desk / "results/latest").resolve().name == "2025-03-30"
-    assert "Similarity" in (desk / "results/latest/report.html").read_text()
+    compared = "Mon 2025-03-24 to Sun 2025-03-30, against Mon 2025-03-17 to Sun 2025-03-23"
+    assert compared in (desk / "results/latest/report.html").read_text()
     assert again["dates"][::13] == ["2025-03-17", "2025-03-30"]
     kept = run_json("dataset", "show", "taps", "--cluster", "team")["rows"]
     assert kept == again["total"] == len(with_outage(taps(2))) + len(taps(3))

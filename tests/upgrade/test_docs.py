@@ -4,9 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from tests.cli.test_docs import blocks, desk, follow, follow_the_weekly_script  # noqa: F401
+from tests.cli.test_docs import WEEK_2_COMPARED, blocks, desk, follow, follow_the_weekly_script  # noqa: F401
 from tests.upgrade import interface
 from tests.upgrade.release import COMMITS, from_history
+
+WITHDRAWN = {"Result.first_factor"}
+"""Each has its upgrade step in the changelog."""
 
 
 def editions(page, language, folder):
@@ -31,13 +34,14 @@ def its(request, desk):  # noqa: F811
 
 def test_every_command_option_and_python_name_is_still_there(release):
     released = release.python(Path(interface.__file__).read_text()).splitlines()
-    assert len(released) > 400 and set(released) - set(interface.names()) == set()
+    gone = {name.partition("(")[0] for name in set(released) - set(interface.names())}
+    assert len(released) > 400 and gone <= WITHDRAWN
 
 
 def test_its_tutorial(its, desk):  # noqa: F811
     follow("".join(blocks(its("tutorial.md", "sh"), "sh")))
     assert "Weekday mornings" in (desk / "results/week-1/report.html").read_text()
-    assert "Similarity" in (desk / "results/week-2/report.html").read_text()
+    assert WEEK_2_COMPARED in (desk / "results/week-2/report.html").read_text()
     assert (desk / "to-share/report.html").exists() and not (desk / "to-share/factors/card").exists()
 
 

@@ -65,7 +65,7 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
 
     for name in ("poisson", "gaussian", "negative-binomial", "warm", "shared"):
         assert "Overview" in elastic_cp.Result(stored / name).report().read_text()
-    assert "Similarity" in (stored / "warm/report.html").read_text()
+    assert "an earlier release made this result" in (stored / "warm/report.html").read_text()
 
     run("strip", stored / "poisson", "--public", "station,fare", "--out", tmp_path / "stripped")
     before, after = (
