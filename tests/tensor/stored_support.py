@@ -236,7 +236,7 @@ class HeldDataset:
         self.record = replace(
             record,
             tile_files=tuple(files),
-            lost_files=tuple(lost),
+            lost_files=lost.files,
             rows_by_day=writing.rows_by_day(record, plan, replies),
         )
         self.files = {file.name: self.files[file.name] for file in self.record.current_files()}

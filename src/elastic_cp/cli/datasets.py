@@ -92,6 +92,10 @@ def add(
         bool | None,
         Option("--reverts/--no-reverts", help="With a key: whether a corrected row that comes again counts."),
     ] = None,
+    settled_before: Annotated[
+        str | None,
+        Option(metavar="DATE", help="With a key, if an add asks: the first day that may still be corrected."),
+    ] = None,
     upload: p.Upload = None,
     submitter: p.Submitter = None,
     priority: p.Priority = False,
@@ -111,6 +115,7 @@ def add(
                 yes=yes,
                 moved=dict(map(_move, moved or ())),
                 reverts=reverts,
+                settled_before=settled_before,
                 upload=upload,
                 stall_timeout=stall_timeout,
                 on_status=on_status,

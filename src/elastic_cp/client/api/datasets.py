@@ -81,6 +81,7 @@ class Dataset:
         yes: bool = False,
         moved: Mapping[str, Location] | None = None,
         reverts: bool | None = None,
+        settled_before: date | str | None = None,
         upload: bool | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
@@ -93,6 +94,7 @@ class Dataset:
         `drop_before` and `yes` are as in `drop`.
         `moved` has added files or their folders, each with the path by which it is to sort from now on.
         `reverts` says once whether the feed takes corrections back, by sending a corrected row again.
+        `settled_before` is the first day that the feed may still correct, where an add asks for it.
         """
         if options.get("unknown") is not None and (
             record := self._run(self._control.registry.dataset(self.name))
@@ -104,7 +106,10 @@ class Dataset:
             raise InputError(f"--{name.replace('_', '-')} is for a fit of the dataset, and not for an add")
         before = None if drop_before is None else checked_date("--drop-before", drop_before)
         moves = tuple((_folder(old), _folder(new)) for old, new in (moved or {}).items())
-        change = Change(dataset=self.name, before=before, moved=moves, reverts=reverts)
+        settled = None if settled_before is None else checked_date("--settled-before", settled_before)
+        change = Change(
+            dataset=self.name, before=before, moved=moves, reverts=reverts, settled_before=settled
+        )
         change = replace(change, yes=yes, no_key=no_key, equal_rows_are_usual=equal_rows_are_usual)
         if no_key and values.get("key"):
             raise InputError("--key names what identifies a row, so it cannot go with --no-key")

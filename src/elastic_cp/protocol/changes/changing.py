@@ -17,6 +17,7 @@ from elastic_cp.protocol.changes import (
     late_options,
     lists,
     looking,
+    lost_files,
     ordering,
     overlaps,
     receipts,
@@ -206,7 +207,7 @@ class Changing:
         matches = bool(inputs and (columns.key or self._guards_overlaps()))
         with_erased, absent = await writing.find_erased(view, kept, plan, self._change)
         with_erased, to_strike = await struck.chosen(view, kept, self._change, with_erased)
-        files, lost_files, replies = await writing.write(
+        files, lost, replies = await writing.write(
             view,
             kept,
             plan,
@@ -232,7 +233,7 @@ class Changing:
             options=(await self._options_after(columns)).options,
             seen=seen,
             tile_files=tuple(files),
-            lost_files=tuple(lost_files),
+            lost_files=lost.files,
             sample=None,
             salt=plan.salt,
             rows_by_day=writing.rows_by_day(kept, plan, replies),
@@ -244,11 +245,16 @@ class Changing:
             new = replace(new, restored_in=dataset.version + 1)
         days = plan.first_day, max(new.rows_by_day, default=0)
         counted = unstored.after(dataset.unstored, unsent.seen.counts, *days, has_reread=bool(plan.again))
-        new = lists.with_dates_left_out(replace(new, noted_unstored=counted), unsent.seen)
+        refiles = dropping.refiles(dataset, columns)
+        unhashed = lost_files.unhashed_before(dataset, new, plan, lost.forgotten, refiles=refiles)
+        new = replace(new, noted_unstored=counted, noted_unhashed=unhashed)
+        new = lists.with_dates_left_out(new, unsent.seen)
         outcome = await self._compute(lambda: Outcome.total([own.contests for own in counts]))
         if inputs:
             await self._judge(inputs, new, plan, replies)
-            await ordering.refuse_doubts(view, inputs, [*notes.added, *added], len(notes.added), outcome)
+            await ordering.refuse_doubts(
+                view, dataset, inputs, [*notes.added, *added], len(notes.added), outcome
+            )
             new, notes = rereading.without_refilled(new), replace(notes, has_all_facts=True)
 
         def noted() -> Notes:
@@ -300,6 +306,7 @@ class Changing:
             self._dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
             rereading.weeks_to_store(self._dataset, known.values()),
             reverts=self._dataset.reverts,
+            unhashed=ordering.unhashed(self._dataset, self._change, self._view.spec.options),
         )
 
     async def _judge(

@@ -59,6 +59,7 @@ def without_rows(dataset: DatasetRecord) -> DatasetRecord:
         before=None,
         tile_files=(),
         lost_files=(),
+        noted_unhashed=0,
         rows_by_day={},
         dropped_from=0,
         unloaded={},

@@ -3,7 +3,8 @@
 Rules:
 - An add reads only those of its rows' weeks, and writes none if no row loses to a different one.
 - A drop lets go of whole weeks, and rewrites a part of one. An erasure rewrites them all.
-- Where a file cannot be rewritten, it goes. That forgets corrections, but keeps nothing that must leave.
+- Where a file cannot be rewritten, it goes, which keeps nothing that must leave.
+- The record notes the days that have lost hashes, so that adds ask before they replace rows of those.
 """
 
 import itertools
@@ -37,6 +38,12 @@ class Sorted(NamedTuple):
     replaced: list[TileFile]
 
 
+class Written(NamedTuple):
+    files: tuple[TileFile, ...]
+    forgotten: set[TileFile]
+    """Those that have left, and were not rewritten."""
+
+
 def sorted_out(
     dataset: DatasetRecord, plan: Plan, is_at_hand: Callable[[str], object], *, erases: bool, lacks_room: bool
 ) -> Sorted:
@@ -56,6 +63,18 @@ def sorted_out(
         [own for own in files if own not in due],
         [own for own in files if own in due and is_at_hand(own.file.name)],
     )
+
+
+def unhashed_before(
+    dataset: DatasetRecord, new: DatasetRecord, plan: Plan, forgotten: Iterable[TileFile], *, refiles: bool
+) -> int:
+    """That of the `new` version."""
+    ends = [dataset.unhashed_before, *(own.last_day + 1 for own in forgotten)]
+    if plan.reverts or (refiles and any(ends)):
+        ends.append(new.end_day)
+    if new.before != dataset.before:
+        ends.append(plan.first_day or 0)
+    return max(ends)
 
 
 def _bytes(files: Iterable[TileFile]) -> int:

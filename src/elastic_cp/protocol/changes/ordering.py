@@ -1,9 +1,10 @@
-"""The order of a dataset's files, by which the last row of a key counts, and the two questions about it.
+"""The order of a dataset's files, by which the last row of a key counts, and the questions about it.
 
 Rules:
 - A file's place is fixed at its add: by its path, or with `--order added` after all earlier files.
 - A table has no path. It comes after all that was added before it, and before all that is added later.
 - An add that would bring back a row which has lost is refused, until the user says whether the feed reverts.
+- So is one that would replace a row of a day whose corrections have no hashes, until the user decides.
 - Until an order is said, so is an add in which a stored file has another name by which other rows count.
 """
 
@@ -21,10 +22,11 @@ from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.changes.paths import feed_of, named_by
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
-from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.epochs.view import View, some
+from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.input.columns.agreement import without_format
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored.contests import TABLE_RANK, Outcome
+from elastic_cp.tensor.stored.contests import TABLE_RANK, Outcome, Unhashed
 
 MOST_NOTED_RIVALS = 32
 
@@ -82,19 +84,46 @@ def question_of_reverts(fact: str) -> InputError:
 
 
 def as_told(dataset: DatasetRecord, change: Change, options: InputOptions) -> DatasetRecord:
-    """The same object unless the add says something new of reverts."""
+    """The same object unless the add says something new of corrections."""
     if change.reverts is not None and not options.key:
         raise InputError("--reverts and --no-reverts are about corrections, so they need --key")
+    if change.settled_before and not options.key:
+        raise InputError("--settled-before is about corrections, so it needs --key")
+    if change.settled_before and day_of(change.settled_before) != dataset.unhashed_before:
+        dataset = replace(dataset, noted_unhashed=day_of(change.settled_before))
     return dataset if change.reverts in (None, dataset.reverts) else replace(dataset, reverts=change.reverts)
 
 
+def unhashed(dataset: DatasetRecord, change: Change, options: InputOptions) -> Unhashed | None:
+    """With `--order COLUMN` an old copy loses by its own cell."""
+    if options.order_column or dataset.unhashed_before <= 0:
+        return None
+    are_settled = dataset.reverts is False and change.settled_before is not None
+    return Unhashed(dataset.unhashed_before, day_of(dataset.before) if dataset.before else 0, are_settled)
+
+
+def _question_of_days(files: Sequence[Added], outcome: Outcome, before: int) -> InputError:
+    numbers, days, rows = zip(*outcome.doubted, strict=True)
+    names, first = some([files[at].name(at) for at in sorted({*numbers})]), date_of(min(days))
+    return InputError(
+        f"{names} would change {sum(rows):,} rows, of {first} to {date_of(max(days))}. The dataset keeps no "
+        "hashes of what was corrected on those days, as after an upgrade or a drop, so it cannot tell new "
+        "corrections from an old file that was converted, cut or merged. Nothing was added. If they are new "
+        f"corrections, say once --settled-before {first} or whichever earlier day the feed may still "
+        f"correct. If they are old copies, say --no-reverts --settled-before {date_of(before)} in this add, "
+        "and the stored rows stay"
+    )
+
+
 async def refuse_doubts(
-    view: View, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
+    view: View, dataset: DatasetRecord, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
 ) -> None:
     """The first so many `files` were `stored` before the add."""
     if (options := view.spec.options).order is None:
         gone = await _gone_winners(view, inputs, files, stored, outcome)
         await view.cluster.host.threads.compute(lambda: _refuse_other_names(files, stored, outcome, gone))
+    if outcome.doubted and not options.allow_overlap:
+        raise _question_of_days(files, outcome, dataset.unhashed_before)
     for at, rows in () if options.allow_overlap else sorted(outcome.reverted, key=lambda own: -own[1]):
         raise question_of_reverts(
             f"{files[at].name(at)} has {rows:,} rows that were corrected since they first came"

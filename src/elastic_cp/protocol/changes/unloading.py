@@ -46,7 +46,10 @@ async def without_missing(view: View, dataset: DatasetRecord) -> DatasetRecord:
     """The same object unless a file of lost rows has no sound copy at hand. Any unload lets go of those."""
     await ranges.find(view, (own.file for own in dataset.lost_files))
     kept = tuple(own for own in dataset.lost_files if view.inventory.of(own.file.name))
-    return dataset if kept == dataset.lost_files else replace(dataset, lost_files=kept)
+    if not (gone := set(dataset.lost_files).difference(kept)):
+        return dataset
+    unhashed = max(dataset.unhashed_before, *(own.last_day + 1 for own in gone))
+    return replace(dataset, lost_files=kept, noted_unhashed=unhashed)
 
 
 async def _are_sound(view: View, tiles: Sequence[TileFile]) -> bool:

@@ -42,7 +42,7 @@ async def write(
     matches: bool,
     struck: Collection[str] = (),
     erases: bool = False,
-) -> tuple[list[TileFile], list[TileFile], list[m.Rewritten]]:
+) -> tuple[list[TileFile], lost_files.Written, list[m.Rewritten]]:
     """The next version's files of tiles and of lost rows, and what each of the placed ranges said.
 
     The files `with_erased` are rewritten. In those that are to be `struck`, such rows are only cancelled.
@@ -88,7 +88,9 @@ async def write(
     changed = await every(with_cancelled(*own) for own in enumerate(kept) if own[1].file.name in cancelling)
     unchanged = (own for own in kept if own.file.name not in cancelling)
     files = [*unchanged, *filter(None, changed), *(own for reply in replies for own in reply.files)]
-    return files, [*lost.kept, *(own for reply in replies for own in reply.lost_files)], replies
+    hashes = (*lost.kept, *(own for reply in replies for own in reply.lost_files))
+    forgotten = set(dataset.lost_files).difference(lost.kept, lost.replaced)
+    return files, lost_files.Written(hashes, forgotten), replies
 
 
 def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:

@@ -133,6 +133,8 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     """Files or folders that were added, each with the path by which it is to sort from now on."""
     reverts: bool | None = None
     """The user says whether the feed takes corrections back."""
+    settled_before: date | None = None
+    """The first day that the feed may still correct, among those whose corrections have no hashes."""
 
 
 class Changed(msgspec.Struct, frozen=True, kw_only=True):
@@ -220,6 +222,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """These have no tiles and no index, but the hashes of `tensor/stored/lost_rows.py`."""
     reverts: bool | None = None
     """Whether its feed takes corrections back. None until the user has said."""
+    noted_unhashed: int | None = None
+    """None until this release has changed it. Read `unhashed_before`."""
     notes: Named | None = None
     """Every input file that was ever added, and the digests of the erased labels."""
     sample: Named | None = None
@@ -306,6 +310,17 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.noted_unstored or unstored.of_an_earlier_release(
             self.seen, self.options, self.rows_by_day
         )
+
+    @property
+    def end_day(self) -> int:
+        """It has no rows from this day on, nor had any in the unloaded weeks."""
+        mondays = (DAYS_A_WEEK * (week + 1) - 3 for week in self.unloaded)  # 1970 began on a Thursday.
+        return max([0, *(day + 1 for day in self.rows_by_day), *mondays])
+
+    @property
+    def unhashed_before(self) -> int:
+        """With a key, rows of earlier days may have been corrected, and left no hash in `lost_files`."""
+        return self.end_day if self.noted_unhashed is None else self.noted_unhashed
 
     @property
     def counts(self) -> DayCounts:

@@ -5,6 +5,7 @@ Rules:
 - No two live rows share a key, so new rows meet at most one. A loser is cancelled or never stored.
 - A row that loses to a different one is remembered (`lost_rows.py`). If it wins again, that is a revert.
 - In a feed that never reverts, such a row is an old copy, and loses.
+- On days whose corrections have no hashes, any row that would replace a different one may be such a copy.
 - A row that is read again only for its key supersedes new rows, but no stored one.
 """
 
@@ -36,6 +37,8 @@ class Outcome(msgspec.Struct, frozen=True):
     """They were old copies, in a feed that never reverts."""
     reverted: list[tuple[int, int]] = []
     """The file's rows have won, and had lost before."""
+    doubted: list[tuple[int, int, int]] = []
+    """The file's rows of this day would replace different ones, and no hash tells if they lost before."""
 
     @staticmethod
     def total(parts: Sequence["Outcome"]) -> "Outcome":
@@ -46,6 +49,16 @@ class Outcome(msgspec.Struct, frozen=True):
             return [(*files, count) for files, count in sorted(rows.items())]
 
         return msgspec.convert({name: summed(name) for name in Outcome.__struct_fields__}, Outcome)
+
+
+class Unhashed(msgspec.Struct, frozen=True):
+    """The days on which rows may have been corrected without leaving a hash."""
+
+    before: int
+    first_day: int
+    """Rivals that are both of earlier days are dropped, whichever counts."""
+    are_settled: bool = False
+    """The add says that their stored rows stay."""
 
 
 class Settled(NamedTuple):
@@ -109,6 +122,7 @@ class Contest:
         hasher: Hasher,
         reverts: bool | None,
         read_again: Sequence[int],
+        unhashed: Unhashed | None,
     ) -> None:
         """`ranks` has each file's place. `reverts` is what the user has said of the feed."""
         self.remembered: list[LostRows] = []
@@ -117,6 +131,7 @@ class Contest:
         self._compared, self._hasher = compared_columns(columns, has_key=True), hasher
         self._ordering = [at for at, own in enumerate(columns) if own.role == "order"]
         self._ranks, self._reverts, self._read_again = ranks, reverts, read_again
+        self._unhashed = unhashed
         self.outcome = Outcome()
 
     def settle(self, new: Rows, rivals: Sequence[Rows], are_wanted: Callable[[Rows], Array | int]) -> Settled:
@@ -139,7 +154,7 @@ class Contest:
         has_lost = is_hashed & np.isin(hashes, known.hashes if known else ())
         if self._reverts is None:
             self._note(reverted=_counted(self._are_reverts(field, has_lost), field.files))
-        winner = self._first_comers(field, hashes, has_lost) if self._reverts is False else field.last
+        winner = self._winners(field, hashes, has_lost)
         is_loser = (winner != field.places) & (field.is_new | is_wanted[winner])
         is_beaten, is_equal = is_loser & is_wanted & (winner >= 0), field.equals(winner, but=self._ordering)
         pairs = field.files, field.files[winner]
@@ -200,6 +215,21 @@ class Contest:
         corrects = ~repeats_stored & ~has_lost & (field.files != field.files[field.last])
         is_back = np.where(repeats_stored, field.last_of(corrects) > field.stored, has_lost)
         return np.asarray(is_back & self._are_fresh(field) & (field.places == field.last))
+
+    def _winners(self, field: _Field, hashes: Array, has_lost: Array) -> Array:
+        """For each row, the place of the one that counts for its key, or -1."""
+        winner = self._first_comers(field, hashes, has_lost) if self._reverts is False else field.last
+        if not self._unhashed or self._reverts:
+            return winner
+        held, days = field.last_of(~self._are_fresh(field)), field.sorted(self._hasher.days(field.rows))
+        earlier, later = np.sort(np.maximum([days, days[held]], 0), axis=0)
+        is_doubted = (held >= 0) & (field.places > held) & ~field.equals(held) & ~has_lost
+        is_doubted &= (earlier < self._unhashed.before) & (later >= self._unhashed.first_day)
+        if self._unhashed.are_settled:
+            return self._first_comers(field, hashes, has_lost | is_doubted)
+        is_doubted &= (field.places == winner) | (field.files != field.files[winner])
+        self._note(doubted=_counted(is_doubted, field.files, earlier))
+        return winner
 
     def _first_comers(self, field: _Field, hashes: Array, has_lost: Array) -> Array:
         """For each row, the place of its key's last that is no old copy, or -1."""

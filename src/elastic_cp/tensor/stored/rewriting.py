@@ -38,7 +38,7 @@ from elastic_cp.tensor.stored.columns import (
     undated_bit,
     week_of,
 )
-from elastic_cp.tensor.stored.contests import Contest, Outcome
+from elastic_cp.tensor.stored.contests import Contest, Outcome, Unhashed
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.lost_rows import Hasher, LostRows
 from elastic_cp.tensor.stored.matching import ORIGIN, Matcher
@@ -91,6 +91,7 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     """What the user has said: whether the feed takes corrections back."""
     last_day: int = 0
     """The dataset's, before the change."""
+    unhashed: Unhashed | None = None
 
     @property
     def long_column(self) -> Column:
@@ -213,7 +214,9 @@ class Rewriter:
         self._contest: Contest | None = None
         if plan.ranks is not None:
             hasher = Hasher(plan.form, self._lists, self._dated, plan.salt)
-            self._contest = Contest(self._columns, plan.ranks, hasher, plan.reverts, list(plan.again))
+            self._contest = Contest(
+                self._columns, plan.ranks, hasher, plan.reverts, list(plan.again), plan.unhashed
+            )
         self._whole: dict[int, Portion] = {}
         """By file, those of the present range that have all columns."""
         self._has_lists = set(range(replaced))
