@@ -63,11 +63,24 @@ These ran in turns, on three nodes and four cores of a busy host. Corrections co
 - *A winner that equals the stored row, with another row between them, is a revert.* That refused a merged file with both a row and its correction. The row between must be from another file, and must not have lost before.
 - *Any difference makes a correction.* With `--order exported_at`, every repeated row would have left a hash. The column now counts in the hash, but not in that test.
 
+**Days without hashes.** Corrections that an earlier release stored have none, so at first a rewritten file took those back unasked, where `fe49e0b7` mostly asked. A hash also goes with its row's day, so the old row of a tap that was moved out of a dropped day could return and remove it. Damage, a full disk, another `--dated-by` and `--reverts` lose hashes too.
+
+The record now has one day, before which hashes may be missing. An add that would replace a row by a different one stops if either is of an earlier day. `--settled-before DATE` moves that day, and with `--no-reverts` the earlier rows of that add lose, and get their hashes.
+
+| Option | Outcome |
+|---|---|
+| Hash the cancelled rows that are still stored | Not built. Merges have removed some, and rows that lost within an add were never stored, so it would need the question as well. |
+| Ask only about stored files that have won a key | Not built. `e85b66e` noted no winners, and `fe49e0b7` none within a file. A rolling export also moves the guarded rows into a new file, and a mark that followed them would never end. |
+| Answer with the words for reverts alone | Not built. `--no-reverts` would discard the night's true corrections, and `--reverts` would lift the guard for good. |
+| Ask by the rows' days, and take a date as the answer | Chosen. It needs nothing of the old notes, a nightly feed says it once, and older days stay guarded. |
+
+The price is that an upgraded dataset asks once even if it never had a correction. So does the first correction that moves a tap into a dropped day, after each drop. The time of these adds was not measured; a dataset without such days does no more work.
+
 **What is left.**
 
-- Corrections from before this format have no hashes. A rewritten file takes those back unasked, where `fe49e0b7` mostly asked.
-- A hash goes with its row's day. If a correction moved a tap from a dropped day to a kept one, the old row can return unasked and remove it.
+- After `--settled-before`, an old file of that day or a later one can take back a correction that has no hash. That is the user's declaration.
+- The question needs a rival. If a correction without a hash was itself dropped, erased or unloaded, its old row can return unasked. An erased row's hash goes too, so if a correction replaced an erased station, the old row can return and remove it.
 - If a feed's folder moves unseen to one that sorts later, a late file there counts as a correction. `--moved` says otherwise, and `--order COLUMN` is immune.
 - With `--order COLUMN`, a row that first arrives after its correction was dropped counts.
 
-**Tests.** `tests/tensor/test_contests.py` holds seeded histories against a plain account, for each order and each answer, and counts the hashes after drops and erasures. `tests/simulation/test_lost_rows.py` has their files under faults, and `tests/upgrade/test_dataset_order.py` what two releases stored.
+**Tests.** `tests/tensor/test_contests.py` holds seeded histories against a plain account, for each order and each answer, and counts the hashes after drops and erasures. `tests/simulation/test_lost_rows.py` has their files under faults, and `tests/upgrade/test_dataset_order.py` what two releases stored. `tests/upgrade/test_unhashed_corrections.py` rewrites their files in seven ways, and `tests/cli/test_forgotten_hashes.py` has drops and `--reverts`.

@@ -50,7 +50,7 @@ def test_its_files_keep_their_places_through_moves_rewrites_and_an_unload(releas
         os.renames(feed / "in/3.csv", feed / "processed/3.csv")
         assert voids_after_an_add() == kept(taps(7)[:50])
         write(feed / "in/4.csv", taps(7)[:20] + voided(taps(7)[50:80]))  # Between the two.
-        assert voids_after_an_add() == kept(taps(7)[:80])
+        assert voids_after_an_add(settled_before=day(7)) == kept(taps(7)[:80])
         dataset.unload(day(7))
         assert voids_after_an_add() == kept(taps(7)[:80])
         write(feed / "processed/three.parquet", taps(7))

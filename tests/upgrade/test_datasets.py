@@ -89,7 +89,7 @@ class Feed:
         self.send(self.week(1)[:100].assign(station="Mill Lane"))
         self.send(self.week(3)[:300].assign(time=lambda rows: rows.time - pd.Timedelta(weeks=3)))
         dataset = cluster.dataset(self.name)
-        dataset.add(self.folder)
+        dataset.add(self.folder, settled_before=KEPT_FROM.date())  # The upgrade step.
         self.check(cluster)
         self.erased.append(SPELLINGS[self.name](7))
         dataset.erase({"card": self.erased[-2:]})

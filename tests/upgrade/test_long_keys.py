@@ -44,7 +44,7 @@ def test_stored_long_keys_are_corrected(release, tmp_path):
         dataset = cluster.dataset("taps")
         for name, step in [("b", 101), ("c", 3), ("d", 7), ("e", 11)]:
             rows = [row(at, name, 4) for at in range(0, TAPS + 500, step)]
-            assert dataset.add(file(f"{name}.csv", rows)).rows == len(stations)
+            assert dataset.add(file(f"{name}.csv", rows), settled_before="2025-03-03").rows == len(stations)
             if name == "b":
                 card, device, tap, *rest = row(1, "S1", 4)
                 cells = zip(NAMES, (card, device, tap.upper(), *rest), strict=True)
