@@ -78,7 +78,7 @@ def test_a_later_file_is_compared_with_the_releases(release, tmp_path, clock, va
         if not is_sound:
             with pytest.raises(InputError, match="say --thousands"):
                 cluster.dataset("taps").add(file(4, clock, value))
-            cluster.dataset("taps").add(file(4, clock, value), thousands=".")
+            cluster.dataset("taps").add(file(4, clock, value), thousands=".", settled_before="2025-03-03")
             cluster.dataset("taps").add(file(5, clock, value))
             assert fit(cluster.dataset("taps"), 1, cluster=cluster).summary.total == 180 * 1200
 
