@@ -37,6 +37,15 @@ async def seconds_until(world, condition):
     return world.now - began
 
 
+async def heard(world, place):
+    await world.when(
+        lambda seen: (
+            seen.what == "reply"
+            and (seen.name, place) in (("Heartbeat", seen.detail.caller.place), ("Rouse", seen.place))
+        )
+    )
+
+
 def plain_followers(world):
     return [place for place in followers(world) if not place.node._following.pulse.successor]
 
@@ -153,12 +162,7 @@ async def test_a_silence_that_proved_harmless_buys_the_next_more_time(world):
     job, (one, other, *_) = await long_job(world), plain_followers(world)
     epoch = world.records[job].epoch
     for place, seconds in ((one, 2.3), (other, 3.3)):
-        await world.when(
-            lambda seen, place=place: (
-                seen.what == "reply"
-                and (seen.name, place) in (("Heartbeat", seen.detail.caller.place), ("Rouse", seen.place))
-            )
-        )
+        await heard(world, place)
         world.scheduler.after(seconds + (place is one) * 0.4, place.pause())
         await asyncio.sleep(5)
     assert world.records[job].epoch == epoch
@@ -167,19 +171,21 @@ async def test_a_silence_that_proved_harmless_buys_the_next_more_time(world):
 
 @pytest.mark.parametrize(("first_s", "survives"), [(0.0, False), (1.7, True)])
 def test_a_harmless_silence_also_lengthens_the_short_wait_of_training(first_s, survives):
+    """The first is timed by the leader's clock, which moves in ticks, and may take 1.7 s for 1.5."""
+
     async def story(world):
         job, (one, other, *_) = await long_job(world), plain_followers(world)
         assert {one.id, other.id} <= set(world.records[job].workers)
-        epoch = world.records[job].epoch
-        for place, seconds in ((one, first_s), (other, 2.4)):
-            await world.when(
-                lambda seen, place=place: (
-                    seen.what == "reply"
-                    and (seen.name, place) in (("Heartbeat", seen.detail.caller.place), ("Rouse", seen.place))
-                )
-            )
-            world.scheduler.after(seconds, place.pause())
-            await asyncio.sleep(5)
+        epoch, members = world.records[job].epoch, world.leader.node._election.leader._members
+        await heard(world, one)
+        resume = one.pause()
+        while first_s and one.id not in {each.id for each in members.silent_for(first_s)}:
+            await asyncio.sleep(0.01)
+        resume()
+        await asyncio.sleep(5 - first_s)
+        await heard(world, other)
+        world.scheduler.after(2.4, other.pause())
+        await asyncio.sleep(5)
         assert (world.records[job].epoch == epoch) == survives
         await world.control.cancel(job)
 
