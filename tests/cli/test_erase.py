@@ -73,6 +73,14 @@ def test_a_rider_leaves_the_list_of_unknown_cells(tmp_path, others):
     assert not erase(result, {"card": [GONE]}).had_any
 
 
+def test_so_does_one_whose_column_only_that_list_names(tmp_path):
+    times = np.array([[-FOREVER], [FOREVER]])
+    rows = Rows(("driver",), [["D1"]], np.zeros((1, 1), int), times, times == 0, np.zeros(1))
+    result = handmade(tmp_path, options={"unknown": msgspec.to_builtins(Unknown.of(rows))})
+    assert erase(result, {"driver": ["D1"]}).had_any
+    assert not erase(result, {"driver": ["D1"]}).had_any
+
+
 def test_lists_under_two_spellings_of_a_mode_both_count(tmp_path):
     assert erase(handmade(tmp_path), {"card": [GONE], "Card": ["C000008"]}).rows == {"card": 2}
 

@@ -123,7 +123,7 @@ def test_labels_keep_their_types(cluster, tmp_path):
     for mode in result.modes:
         assert result.labels(mode).sort().equals(table[mode].combine_chunks().sort())
     np.testing.assert_allclose(result.predict(table), 2 / 32, rtol=1e-3)
-    assert "Similarity 0." not in result.report().read_text()
+    assert min(result.summary.similarities) >= 0.995
 
 
 def test_a_repeated_one_is_one_for_a_binary_loss(cluster):

@@ -131,7 +131,7 @@ def test_uploaded_input_and_a_warm_start_outlive_their_folders(cluster, at, taps
     assert result.labels("station").take(result.matrix("station").argmax(axis=0)) == leaders
     cards = result.labels("card").to_pylist()
     assert "C000659" in cards and "C000000" not in cards
-    assert "Similarity 1.00" in result.report().read_text()
+    assert max(result.summary.similarities) >= 0.995 and "What changed" in result.report().read_text()
 
     shared = warm.export(tmp_path / "shared", omit=["station"])
     assert sorted(os.listdir(shared.path / "previous")) == ["fare.parquet", "hour-of-week.parquet"]

@@ -72,8 +72,8 @@ def test_results_and_parts_keep_every_figure(stored, tmp_path):
         json.loads((each / "result.json").read_text()) for each in (stored / "shared", tmp_path / "stripped")
     )
     assert after["public"] == ["station", "fare"]
-    for figures in (before, *before.get("ranks", ())):  # Format 5 withdrew these three.
-        for key in ("stability", "predictive_fit", "of_other_dates"):
+    for figures in (before, *before.get("ranks", ())):  # Format 5 withdrew these.
+        for key in ("stability", "predictive_fit", "of_other_dates", "omitted_gaps"):
             figures.pop(key, None)
     lost = {key for key in before.keys() - {"public"} if not _holds(after[key], before[key])}
     assert lost <= {"seconds", "inputs"} and after["inputs"] == []  # Another export's time; files' names.
