@@ -61,6 +61,9 @@ def test_hashes_without_a_sound_copy_hold_up_only_adds_and_go_with_an_erasure_or
             change = Change(dataset=NAME, unloads=date(2024, 1, 1))
             await finished(world, await taps._submit((), {}, change=change), 200)
         assert lost.file.name not in {own.file.name for own in taps.record.lost_files}
-        await finished(world, await taps.add(paths), 200)
+        # Adds now ask before they replace a row of those days, so this one has the answer.
+        assert taps.record.unhashed_before > lost.last_day
+        change = Change(dataset=NAME, settled_before=lost.monday)
+        await finished(world, await taps._submit(tuple(paths), taps.feed.options, change=change), 200)
 
     play(story)
