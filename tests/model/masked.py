@@ -65,6 +65,11 @@ def null_loss(loss, x, w, means):
 
 def polished(loss, x, w, factors):
     """The least loss that L-BFGS reaches from these factors."""
+    return optimum(loss, x, w, factors)[0]
+
+
+def optimum(loss, x, w, factors):
+    """That loss, and the model that has it."""
     norms = [np.linalg.norm(rows.astype(np.float64), axis=0) + 1e-30 for rows in factors]
     start = np.vstack(
         [rows / own * np.prod(norms, 0) ** (1 / 3) for rows, own in zip(factors, norms, strict=True)]
@@ -82,9 +87,10 @@ def polished(loss, x, w, factors):
         return values.sum(), np.vstack(parts).ravel()
 
     bounds = None if loss in FREE else [(1e-9, None)] * start.size
-    return minimize(
+    found = minimize(
         objective, start.ravel(), jac=True, method="L-BFGS-B", bounds=bounds, options={"maxiter": 60}
-    ).fun
+    )
+    return found.fun, model_of(np.split(found.x.reshape(start.shape), np.cumsum(x.shape)[:-1]))
 
 
 def planted(random, shape, rank, mean, sharpness=1.0):

@@ -39,7 +39,16 @@ def test_its_closed_forms_agree_with_sums_over_every_cell(shape):
 def fitted(drawn, grid, **settings):
     values = np.minimum(drawn.values, 1) if settings["loss"] == "bernoulli-logit" else drawn.values
     tensor = Partitioned(drawn.coords, values, drawn.shape, grid)
-    return Job(tensor, Settings(**settings), entry_s=1e-5, searchers=1).run(1200)
+    return confirmed(Job(tensor, Settings(**settings), entry_s=1e-5, searchers=1), 800, 1200)
+
+
+def confirmed(job, most_to_rest, most_exchanges):
+    """The first rest has a limit of its own, so the time for its confirmation cannot hide a slower fit."""
+    while job.verdict is Verdict.CONTINUE and not job.controller.plan.thorough:
+        if job.exchanges >= most_to_rest:
+            job.controller.stop()
+        job.step()
+    return job.run(most_exchanges)
 
 
 def assert_rests_and_predicts(job, drawn):
@@ -100,4 +109,4 @@ def test_rank_1_comes_to_rest_on_sparse_noise(monkeypatch, pooled):
     monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
     data = np.random.default_rng(0).poisson(0.02, (200, 50, 24)).astype(float)
     job = Job(partitioned(data, (1, 1, 1)), Settings(rank=1, loss="poisson-log"), entry_s=1e-5, searchers=0)
-    assert job.run(300).verdict is Verdict.CONVERGED
+    assert confirmed(job, 200, 300).verdict is Verdict.CONVERGED

@@ -1,6 +1,7 @@
 """Fits that were wrong, and the limits of a loss."""
 
 import numpy as np
+import pytest
 
 from benchmarks import suite
 from elastic_cp.model.exchange import Verdict
@@ -16,7 +17,18 @@ from tests.model.test_open_optima import audited
 def worst_group(drawn, settings, blocks):
     """What the audit's passes gain on a 512th of a converged fit, as a part of that group's gain."""
     verdict, losses = audited(drawn, settings, blocks)
-    return max(suite.audit.gains_by_group(*losses).values()) if verdict is Verdict.CONVERGED else 0.0
+    assert verdict is Verdict.CONVERGED
+    return max(suite.audit.gains_by_group(*losses).values())
+
+
+@pytest.mark.parametrize(("gain", "further", "ratio"), [(0.0, 0.02, 0.2), (0.0, 0.03, 0.3), (0.5, 0.15, 0.3)])
+def test_the_audit_holds_a_group_against_its_own_gain_or_a_tenth_of_the_mean(gain, further, ratio):
+    """Every other group has gained 1, and gains no more."""
+    null, before = np.ones(1024), np.zeros(1024)
+    before[:2] = 1 - gain
+    after = before - further * (np.arange(1024) < 2)
+    gains = suite.audit.gains_by_group(null, before, after, np.arange(1024))
+    assert gains["worst_512th_by_label"] == gains["worst_512th_by_activity"] == pytest.approx(ratio, rel=0.01)
 
 
 def test_no_512th_of_a_few_riders_gains_a_quarter_more():
