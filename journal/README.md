@@ -202,6 +202,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [fault-tests](fault-tests.md) | Checking the promises on real processes; every run | Stands |
 | [reviewing-the-native-code](reviewing-the-native-code.md) | Sanitizers, and an overflow in Python | Stands |
 | [limits-of-any-system](limits-of-any-system.md) | Expected failures that became tests of what happens | Stands |
+| [second-reading-of-the-remedies](second-reading-of-the-remedies.md) | A model's reading of the changed tests, and the earlier cases run again | Stands |
 | [checking-the-new-storage-under-faults](checking-the-new-storage-under-faults.md) | A model-run check of corrections, incomplete rows, files of labels, sums and upgrades under faults | Stands |
 
 ## Runs at full size
