@@ -18,3 +18,5 @@
 | Whole slices | 8 x 1 x 1 | 1.62, 1.94, 1.57 |
 
 All of that card's rows now go to one node. With many more nodes that node's share does not shrink, so the gap will grow. That was not measured.
+
+**What is left.** Without a mode that tells the weekday, days still weigh alike, as minutes did. By an estimate, a dark weekend then gives a level about a fifth too high. The like remedy would be to refuse such a fit, or to darken whole weeks. Neither was built.

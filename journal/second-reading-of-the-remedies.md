@@ -18,6 +18,8 @@ No regression showed. Nineteen cases needed `--no-key`, two `--reverts`, and two
 Four cases were not confirmed. One stalls until `dataset reopen`, with which its twin is right. Two fail at the add of a file that is sent again after its correction, and should need `--reverts`. One asks for the weekdays of numbered hours, and should need `--week-starts`.
 The finds in loading, connectors, losses, the core and scale were not run, nor were the bugs of `6a687fa`.
 
+Later, three of those four were right with their word, and the finds in loading, connectors, losses and the core were run. Of the 68 that ended within eight minutes, 67 were right, and one stopped to ask for `--no-key`.
+
 The demo's report still names its hours of the week. The tutorial generates timestamps, which need no word.
 
 ## Tests that were made stricter again

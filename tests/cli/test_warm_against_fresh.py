@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from elastic_cp import fit
+from elastic_cp.client.api.warm_start import rows_of
+from elastic_cp.model.problem import Settings
 from tests.model.planted import cosines, full
 
 RANK, STATIONS = 4, 300
@@ -92,11 +94,14 @@ def test_patterns_keep_their_numbers_on_new_weeks(
         assert cosines(earlier.matrix(name), warm.matrix(name)).argmax(axis=1).tolist() == [0, 1, 2, 3]
 
 
-def test_a_warm_start_on_new_weeks_keeps_no_earlier_rows_of_private_riders(cluster, tmp_path):
+def test_a_warm_start_on_new_weeks_neither_sends_nor_keeps_the_rows_of_private_riders(cluster, tmp_path):
     before, after = (table("gamma", 0, first, 26) for first in (0, 26))
     before["card"], after["card"] = before.pop("station"), after.pop("station")
     options = {"cluster": cluster, "loss": "gamma", "modes": ["card", "day"], "value": "value"}
     earlier = fit(before, RANK, tmp_path / "earlier", **options)
+    for public, fix in (((), ()), (["card"], ()), ((), ("card",))):
+        sent = rows_of(earlier, Settings(rank=RANK, loss="gamma", fix=fix or None), None, public)
+        assert ("card" in sent) == bool(public or fix)
     assert fit(after, RANK, tmp_path / "warm", warm_start=earlier, **options).summary.warm_start
     assert not list(tmp_path.glob("*/previous/card*"))
 
