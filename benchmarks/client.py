@@ -18,7 +18,7 @@ from pathlib import Path
 
 import elastic_cp
 from elastic_cp.client.api import job as jobs
-from elastic_cp.protocol.access.rendering import Render
+from elastic_cp.protocol.access.shard_renderer import Render
 
 TIME_LIMIT_S = 0.5
 

@@ -21,14 +21,14 @@ from msgspec.structs import replace
 
 from elastic_cp.model.control.controller import GRACE
 from elastic_cp.model.control.quorum import Quorum
-from elastic_cp.model.exchange import Gauge, Proposal, Report, Rule
+from elastic_cp.model.exchange import ProgressEstimate, Proposal, Report, Rule
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.groups import GROUPS, REPORTED_GROUPS
-from elastic_cp.protocol.core import packing
-from elastic_cp.protocol.core.forwarding import Forward
+from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core.tree_calls import Forward
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import loading
+from elastic_cp.protocol.load import load_steps
 from tests.simulation import counting, users
 from tests.simulation.world import World
 
@@ -53,7 +53,7 @@ class Idle(counting.Replica):
         return [Proposal(np.zeros_like(rows), np.ones(1)) for rows in factors], Report(
             seconds=seconds,
             entries=int(FULL_SIZE / self._problem.blocks * draw.uniform(0.9, 1.1)),
-            gauge=Gauge(*draw.random(2), draw.random((2, groups), np.float32)),
+            progress_estimate=ProgressEstimate(*draw.random(2), draw.random((2, groups), np.float32)),
             mass=draw.random(RANK),
         )
 
@@ -90,7 +90,7 @@ class Searcher(counting.Searcher):
 def kind_of(request):
     if not isinstance(request, Forward):
         return type(request).__name__
-    (kind, _), *_ = packing.unpack(request.calls, tuple[list, list])[0]
+    (kind, _), *_ = stored_format.unpack(request.calls, tuple[list, list])[0]
     return f"{kind} down the tree"
 
 
@@ -158,7 +158,7 @@ def main():
         (counting, "Controller", Controller),
         (counting, "Searcher", Searcher),
         (held_out, "is_fitted_afresh", lambda problem: False),
-        (loading, "are_alike", lambda *_: True),
+        (load_steps, "are_alike", lambda *_: True),
         (samples, "_part", lambda problem, *sizes: sizes[-1] / FULL_SIZE),
     ]
     gc.set_threshold(200_000, 20)  # Collections would take half of the time.

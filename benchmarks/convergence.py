@@ -23,8 +23,8 @@ from rig import Rig, Running
 from scipy.optimize import linear_sum_assignment
 
 from elastic_cp import Result
-from elastic_cp.synthetic.changing import CHANGES
 from elastic_cp.synthetic.generate import generate
+from elastic_cp.synthetic.hard_weeks import CHANGES
 from elastic_cp.synthetic.standin import PATTERNS, StandIn
 
 SEED = 711

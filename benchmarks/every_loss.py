@@ -81,7 +81,7 @@ def continued(problem: Problem, model: Model, momentum: float = MOMENTUM) -> Mod
     )
     replica = GeneralReplica(fitted, 0, block, margins)
     factors = [rows.astype(np.float32) for rows in (model.factors[0] * model.weights, *model.factors[1:])]
-    plain = partial(Plan, step=LEAST_STEP, gauge=False, thorough=needs_confirming(fitted))
+    plain = partial(Plan, step=LEAST_STEP, progress_estimate=False, thorough=needs_confirming(fitted))
     for plan in (*[plain(momentum=momentum)] * FURTHER_PASSES, plain(refit=True)):
         proposals, _ = replica.train(plan, factors, lambda: False)
         factors = [rows if new is None else new.rows for rows, new in zip(factors, proposals, strict=True)]

@@ -13,7 +13,7 @@ from elastic_cp.cluster.processes import parent
 from elastic_cp.model.exchange import Decision, Plan, Proposal, Report, Rule
 from elastic_cp.protocol.core import tree
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
-from elastic_cp.protocol.search import searching
+from elastic_cp.protocol.search import generation_steps
 from elastic_cp.protocol.train import versions
 
 ENTRY = (__file__,)
@@ -60,7 +60,7 @@ class ExchangeNode(CountedNode):
     def __init__(self, host):
         if os.environ.get("EXCHANGE_DIRECTLY"):
             tree.WIDEST = 10**6
-        searching.is_due = lambda view, layout: False
+        generation_steps.is_due = lambda view, layout: False
         versions.FIRST_SAVE_AFTER_S = versions.LONGEST_GAP_S = math.inf
         numerics = dataclasses.replace(GENERALIZED_CP, make_replica=Echo, make_controller=Rounds)
         if not os.environ.get("EXCHANGE_ON_ONE_HOST"):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import uvloop
 
-from elastic_cp.cluster import belonging
+from elastic_cp.cluster import cluster_identity
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger import host_list
 from elastic_cp.protocol.core.ports import LedgerUnavailable
@@ -31,7 +31,10 @@ async def start(folder: Path, machines: int, seconds: float) -> list[float]:
     began, took = time.monotonic(), []
 
     async def machine(config: ClusterConfig) -> None:
-        noting, ledger = asyncio.create_task(belonging.note_ledger(config, folder)), config.open_ledger()
+        noting, ledger = (
+            asyncio.create_task(cluster_identity.note_ledger(config, folder)),
+            config.open_ledger(),
+        )
         while True:
             with contextlib.suppress(LedgerUnavailable):
                 await ledger.peek("seat")

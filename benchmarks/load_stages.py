@@ -18,7 +18,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.tensor.blocks.builder import BlockBuilder, content_hash
-from elastic_cp.tensor.input import reading
+from elastic_cp.tensor.input import batch_reader
 from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid
@@ -49,9 +49,9 @@ def main() -> None:
 
     options = InputOptions.for_new_job({"modes": args.modes, "key": args.key})
     files = list_files([args.input], None)[: args.files]
-    schema = reading.merge_schemas([(files[0], reading.read_schema(files[0], options))], options)
+    schema = batch_reader.merge_schemas([(files[0], batch_reader.read_schema(files[0], options))], options)
     pieces = [(file, piece) for file in files for piece in range(file.pieces)]
-    first = next(reading.read_piece(*pieces[0], schema, options, lambda _: None))
+    first = next(batch_reader.read_piece(*pieces[0], schema, options, lambda _: None))
     vocabularies = {
         mode: Labels.from_arrow(column).encode()[0]
         for mode, column in enumerate(first.labels)
@@ -62,7 +62,9 @@ def main() -> None:
     builder, rows, sent = BlockBuilder(form := replace(form, vocabularies=vocabularies), 0), 0, 0
 
     for number, (file, piece) in enumerate(pieces):
-        batches = of_piece(reading.read_piece(file, piece, schema, options, lambda _: None), number, piece)
+        batches = of_piece(
+            batch_reader.read_piece(file, piece, schema, options, lambda _: None), number, piece
+        )
 
         def read(batches: Iterator = batches) -> object:
             nonlocal rows

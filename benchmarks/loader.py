@@ -13,8 +13,8 @@ from collections import defaultdict
 
 from elastic_cp import resources
 from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.input.batch_reader import pieces_of, read_piece, read_schemas
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.reading import pieces_of, read_piece, read_schemas
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import survey
 from elastic_cp.tensor.scatter.chunks import split

@@ -15,7 +15,7 @@ from pathlib import Path
 from job import timed_fit
 
 import elastic_cp
-from elastic_cp.client.api.sizing import nodes_for
+from elastic_cp.client.api.cluster_size import nodes_for
 
 CASES = {
     "few-trips": ("few-trips", 10_000_000, 32, "poisson"),

@@ -17,7 +17,7 @@ import pandas as pd
 from elastic_cp import Result, fit
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.search.new_patterns import with_new_patterns
-from elastic_cp.model.training.assigning import UNKNOWN
+from elastic_cp.model.training.assign_replica import UNKNOWN
 from elastic_cp.model.training.slice_rows import expected_counts
 
 MODES = ["card", "station", "hour", "fare"]

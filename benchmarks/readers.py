@@ -13,8 +13,8 @@ import pyarrow.compute as pc
 import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
+from elastic_cp.tensor.input.batch_reader import merge_schemas, read_piece, read_schema
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.input.reading import merge_schemas, read_piece, read_schema
 from elastic_cp.tensor.source import InputOptions
 
 PLAIN = InputOptions.for_new_job({})

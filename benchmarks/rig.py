@@ -30,7 +30,7 @@ from elastic_cp.cluster.processes import node_process, parent
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.search import searching
+from elastic_cp.protocol.search import generation_steps
 
 TICK_S = 0.002
 """How often capped nodes are paused or woken."""
@@ -81,11 +81,11 @@ class Rig:
 class Running:
     def __init__(self, cluster, notes: Path, traffic: Callable[[], tuple[int, int, int]]) -> None:
         self.cluster, self._traffic = cluster, traffic
-        self._gauges, self.trace = notes / "gauges", notes / "trace.json"
+        self._progress_estimates, self.trace = notes / "progress_estimates", notes / "trace.json"
 
     def fit(self, data: Path, out: Path, rank: int = 32, **options) -> dict:
         """Runs one job, from its submission to its export."""
-        self._gauges.write_text("")
+        self._progress_estimates.write_text("")
         began = time.monotonic()
         with self._watching_traffic() as counts:
             job = self.cluster.submit(data, rank, **options)
@@ -94,9 +94,13 @@ class Running:
         megabytes = self._megabytes(job, np.array(counts))
         job.delete()
         phases = summary.phase_seconds
-        gauges = np.array([line.split() for line in self._gauges.read_text().splitlines()], float)
-        gauges = gauges if len(gauges) else np.array([[ended, 0.0]])
-        near_at = gauges[np.argmax(gauges[:, 1] >= (1 - NEAR_THE_END) * gauges[-1, 1]), 0]
+        progress_estimates = np.array(
+            [line.split() for line in self._progress_estimates.read_text().splitlines()], float
+        )
+        progress_estimates = progress_estimates if len(progress_estimates) else np.array([[ended, 0.0]])
+        near_at = progress_estimates[
+            np.argmax(progress_estimates[:, 1] >= (1 - NEAR_THE_END) * progress_estimates[-1, 1]), 0
+        ]
         return megabytes | {
             "converged": summary.converged,
             "fit": summary.fit,
@@ -108,7 +112,7 @@ class Running:
             "train_s": phases["train"],
             "after_search_s": sum(phases.get(phase, 0.0) for phase in ("train", "recover", "save")),
             "tail": (ended - near_at) / (ended - began),
-            "idle_tail": (gauges[-1, 0] - near_at) / (ended - began),
+            "idle_tail": (progress_estimates[-1, 0] - near_at) / (ended - began),
             "versions": [version.fit for version in summary.history],
             "similarities": summary.similarities,
             "changed": summary.changed_components,
@@ -203,9 +207,9 @@ class SlowReplica:
             return self._replica.score(factors)
 
 
-def _noting_gauges(path: Path) -> type[Controller]:
+def _noting_progress_estimates(path: Path) -> type[Controller]:
     class Noting(Controller):
-        """Writes when each gauged center was made, and what it gains on the null model."""
+        """Writes when each estimated center was made, and what it gains on the null model."""
 
         def __init__(self, *args) -> None:
             super().__init__(*args)
@@ -241,12 +245,14 @@ def _serve(rig: Rig, notes: Path, far_pid: int) -> None:
                 np.save(found, earlier)
         return GENERALIZED_CP.initial_rows(problem, mode, margins, hashes, earlier)
 
-    is_due = searching.is_due
-    searching.is_due = lambda view, layout: is_due(view, layout) and not start_of(layout.problem).exists()
+    is_due = generation_steps.is_due
+    generation_steps.is_due = lambda view, layout: (
+        is_due(view, layout) and not start_of(layout.problem).exists()
+    )
     numerics = dataclasses.replace(
         GENERALIZED_CP,
         initial_rows=initial_rows,
-        make_controller=_noting_gauges(notes / "gauges"),
+        make_controller=_noting_progress_estimates(notes / "progress_estimates"),
     )
     if rig.mbit_s or rig.sites:
         run = node_process.run

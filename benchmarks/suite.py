@@ -142,7 +142,7 @@ class Case:
 
 COMMUTERS = partial(riders, count=8000, sizes=(150, 48), rank=8, mean=20)
 DISTRICTS = partial(districts, rank=16, run=250)
-FAINTER = partial(table, rank=3, contrast=0.1, mean=1e6)
+WEAKER = partial(table, rank=3, contrast=0.1, mean=1e6)
 OVERLAP = partial(riders, sizes=(100, 48), rank=8, mean=200, spread=5, mixing=1)
 LOSSES = "gaussian huber bernoulli-odds bernoulli-logit negative-binomial:3 beta poisson-log gamma rayleigh"
 CASES = {
@@ -165,13 +165,13 @@ CASES = {
     "overlap, few riders": Case(partial(OVERLAP, count=600), 8),
     "tiny": Case(partial(riders, count=12, sizes=(5, 4), rank=2, mean=30, spread=0.5), 2, fast=True),
     "table of one pattern": Case(partial(table, rank=1, contrast=0), 3, most_exchanges=100, fast=True),
-    "table, faint": Case(partial(table, rank=3, contrast=0.2), 3, most_exchanges=3000),
+    "table, ill-conditioned": Case(partial(table, rank=3, contrast=0.2), 3, most_exchanges=3000),
     "table": Case(partial(table, rank=3, contrast=1), 3, most_exchanges=3000),
     **{
-        f"table, fainter, {x}": Case(FAINTER, 3, (4, 1, 1), settings={"loss": x})
+        f"table, fainter, {x}": Case(WEAKER, 3, (4, 1, 1), settings={"loss": x})
         for x in ("poisson", "gamma", "beta", "negative-binomial")
     },
-    "table, fainter, 2x2": Case(FAINTER, 3, (2, 2, 1)),
+    "table, fainter, 2x2": Case(WEAKER, 3, (2, 2, 1)),
     "giant of 1,000 times": Case(giant, 7, (4, 1, 1)),
     "mixed units, huber": Case(mixed_units, 4, (4, 1, 1), settings={"loss": "huber"}),
     "districts": Case(DISTRICTS, 16, (2, 8, 1), True),

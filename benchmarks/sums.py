@@ -15,7 +15,7 @@ from unittest import mock
 
 from elastic_cp.client.results.layout import OWN
 from elastic_cp.client.results.sum_files import read_sums, write_sums
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.load.sums import total_of
 from tests.tensor import stored_support
 
@@ -50,9 +50,9 @@ def main() -> None:
             f"open {block.rows:,} rows: {plain_s:.2f} s, with sums {summed_s:.2f} s, {more_ns:+.1f} ns a row"
         )
     print("tables:", [table.values.shape for table in block.sums.tables])
-    packed, pack_s = timed(lambda: packing.pack(block.sums))
+    packed, pack_s = timed(lambda: stored_format.pack(block.sums))
     print(f"pack a block's: {pack_s:.3f} s, {len(packed) / 1e6:.1f} MB")
-    part, owner_s = timed(lambda: packing.pack(total_of([packed] * 7, 32).narrowed()))
+    part, owner_s = timed(lambda: stored_format.pack(total_of([packed] * 7, 32).narrowed()))
     whole, export_s = timed(lambda: total_of([part] * OWNERS, 32))
     print(f"add 7 blocks on an owner: {owner_s:.3f} s; add {OWNERS} owners' in the export: {export_s:.3f} s")
     with tempfile.TemporaryDirectory() as folder:

@@ -5,7 +5,7 @@ Every machine has files of its own. Runs are counted exactly, and random losses 
 
 import numpy as np
 
-from elastic_cp.protocol.core.placement import keepers
+from elastic_cp.protocol.core.placement import replica_holders
 from elastic_cp.protocol.core.ports import Member
 
 DRAWS = 100_000
@@ -21,7 +21,7 @@ def neighbours(count):
 def far_apart(count):
     rest = {"incarnation": "", "address": "", "pid": 0, "data_dir": "", "memory_bytes": 0}
     nodes = [Member(id=name, machine=name, host=name, **rest) for name in map(str, range(count))]
-    return [[int(node), int(a.id), int(b.id)] for node, (a, b, *_) in keepers(nodes).items()]
+    return [[int(node), int(a.id), int(b.id)] for node, (a, b, *_) in replica_holders(nodes).items()]
 
 
 def shuffled(count):

@@ -1,7 +1,7 @@
 """An `Anchor` that goes by the ratios of its sample's counts. See journal/the-weekly-phases.md."""
 
 from elastic_cp.model.kernel import column_sums, mixed
-from elastic_cp.model.training.estimating import UNSEEN, Anchor
+from elastic_cp.model.training.pass_estimates import UNSEEN, Anchor
 
 
 class AnchorByRatios(Anchor):

@@ -84,7 +84,7 @@ class _Divider:
 
     def loss(self, rows: list[Array]) -> float:
         self._kernel.set_shared(rows)
-        return float(self._kernel.gauge(len(self._even)).sum())
+        return float(self._kernel.progress_estimate(len(self._even)).sum())
 
 
 def _one_more(divider: _Divider, start: _Division, shares: Array) -> tuple[float, _Division]:

@@ -19,8 +19,8 @@ from elastic_cp.model.kernel import Inner, Kernel, column_sums
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.searcher import make_searcher
 from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.training.block_loss import poisson_null_losses
 from elastic_cp.model.training.momentum import extrapolate_positive
-from elastic_cp.model.training.scoring import poisson_null_losses
 
 EXCHANGES, REFERENCE_EXCHANGES, PARTS = 24, 60, 4
 
@@ -42,7 +42,7 @@ def counts_and_loss(block, own, shared):
     kernel.set_inner(Inner(8, 0.02, 0.1))
     kernel.start(shared, [1 / column_sums(rows) for rows in shared])
     kernel.set_steps(batch=len(block.values), memory=1.0)
-    loss = kernel.gauge(len(own)).sum()
+    loss = kernel.progress_estimate(len(own)).sum()
     kernel.advance(len(block.values))
     return kernel.finish().counts, loss
 
@@ -57,8 +57,8 @@ def losses(pool, parts, first, hidden_parts, momentum, exchanges):
         centers.append([total / total.sum(axis=0) for total in map(sum, zip(*counts, strict=True))])
         pairs = zip(centers[-1], centers[-2], strict=True)
         starts.append([extrapolate_positive(*pair, momentum * (exchange > 0)) for pair in pairs])
-        gauged = pool.map(counts_and_loss, parts, [own.copy() for own in owns], [centers[-1]] * len(parts))
-        found.append(sum(loss for _, loss in gauged))
+        estimated = pool.map(counts_and_loss, parts, [own.copy() for own in owns], [centers[-1]] * len(parts))
+        found.append(sum(loss for _, loss in estimated))
     return np.array(found)
 
 

@@ -139,7 +139,7 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | A second machine with one name is refused | cli `test_twins.py` |
 | `forget` ends the wait for a machine that is gone | cli `a_machine_is_drained_stopped_and_forgotten` |
 | Of two nodes that cannot reach each other, the worse placed is set aside, even if it leads | `a_worker_cannot_reach_an_owner`; simulation `a_leader_that_hears_all_and_reaches_none...` |
-| Each slice's exchanges count once when ranges move, also beside the node that had them | Simulated, with planted bugs: `test_dealing.py`. Real fits: faults `test_deals.py`, cli `test_dealt_fits.py`. |
+| Each slice's exchanges count once when ranges move, also beside the node that had them | Simulated, with planted bugs: `test_range_assignment.py`. Real fits: faults `test_deals.py`, cli `test_reassigned_fits.py`. |
 | A node that joins gets work; one that keeps failing is set aside; failures together cost one epoch | Simulated |
 | The times in [promises](../docs/promises.md#when-something-fails), other than the 5 s and the waits for a silent node | **Not checked** |
 

@@ -97,7 +97,7 @@ It found that [a pause was taken for slowness](bugs/a-pause-was-taken-for-slowne
 |---|---|
 | `tests/simulation/spills.py` | Only a name changed |
 | The timing script's copy | It adds sources and cases, and leaves faults and timing alone |
-| `test_dealt_fits.py` | Sound, but its fit may differ by 3%, which would hide a few wrong rows if `verify` agreed. `tests/faults/test_deals.py` now follows each row. |
+| `test_reassigned_fits.py` | Sound, but its fit may differ by 3%, which would hide a few wrong rows if `verify` agreed. `tests/faults/test_deals.py` now follows each row. |
 | The test of a machine at half the speed | Sound |
 | The test of a starved machine that returns | It does fail without its fix |
 

@@ -98,7 +98,7 @@ def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
             "elastic_cp.client elastic_cp.cli cryptography jinja2 pandas rich typer",
         ),
         ("cluster.local cluster.ledger.etcd_ledger", "numpy aiohttp"),
-        ("client.api.fitting", "numpy"),
+        ("client.api.whole_fit", "numpy"),
         ("cli", "numpy"),
         ("__main__", "asyncio msgspec typer"),
     ],

@@ -21,4 +21,4 @@ A trial now comes with a question that takes no work. If that is answered within
 At a twentieth, a leader may lose its lease before it has measured itself. When it came back, the new leader gave it its block again, and took 3.8 s more to name it.
 A lost leader is now tried before it gets work in a running job, like any node that was late. That ran only in the simulator.
 
-`test_dealing.py` has both cases.
+`test_range_assignment.py` has both cases.

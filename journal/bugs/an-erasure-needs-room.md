@@ -43,4 +43,4 @@ At first an erasure in one file, or in under a sixteenth of the dataset, was tak
 
 **What any erasure needs.** It must store its labels and its lists, so [it fails without any room](an-erasure-fails-without-any-room.md). If the room does not take one file, the rows are struck, and `status` says that the erasure waits for space.
 
-**Tests.** `tests/cluster/test_erasing_room.py` and `tests/simulation/test_struck_rows.py`.
+**Tests.** `tests/cluster/test_erasing_room.py` and `tests/simulation/test_tombstones.py`.

@@ -12,22 +12,22 @@ from elastic_cp.version import __version__
 if TYPE_CHECKING:
     from elastic_cp.client.anomalies.days import DaysLeftOut
     from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
-    from elastic_cp.client.api.administering import declare_folders, init_cluster, replace_ledger_host
+    from elastic_cp.client.api.administration import declare_folders, init_cluster, replace_ledger_host
     from elastic_cp.client.api.anomalies import anomalies
-    from elastic_cp.client.api.assigning import assign
+    from elastic_cp.client.api.assignments import assign
     from elastic_cp.client.api.changes import changes
     from elastic_cp.client.api.cluster import Cluster
     from elastic_cp.client.api.datasets import Dataset
-    from elastic_cp.client.api.erasing import erase
     from elastic_cp.client.api.estimator import ElasticCP as ElasticCP
-    from elastic_cp.client.api.expecting import expected
-    from elastic_cp.client.api.fitting import fit
-    from elastic_cp.client.api.inspecting import inspect
+    from elastic_cp.client.api.expectations import expected
+    from elastic_cp.client.api.input_inspection import inspect
     from elastic_cp.client.api.job import Job
     from elastic_cp.client.api.result import Result
-    from elastic_cp.client.api.scoring import Score, score
-    from elastic_cp.client.api.tracking import track
-    from elastic_cp.client.api.verifying import verify
+    from elastic_cp.client.api.result_erasure import erase
+    from elastic_cp.client.api.score_job import Score, score
+    from elastic_cp.client.api.track_output import track
+    from elastic_cp.client.api.verification_routes import verify
+    from elastic_cp.client.api.whole_fit import fit
     from elastic_cp.client.options import Options
     from elastic_cp.client.status import JobFailed, Status
     from elastic_cp.client.tables import Coordinates
@@ -53,24 +53,24 @@ _HOMES = {
     "Stalled": "errors",
     "Status": "client.status",
     "Verification": "client.verify.verification",
-    "assign": "client.api.assigning",
+    "assign": "client.api.assignments",
     "anomalies": "client.api.anomalies",
     "changes": "client.api.changes",
-    "declare_folders": "client.api.administering",
-    "init_cluster": "client.api.administering",
-    "replace_ledger_host": "client.api.administering",
-    "erase": "client.api.erasing",
-    "Score": "client.api.scoring",
-    "expected": "client.api.expecting",
-    "score": "client.api.scoring",
-    "track": "client.api.tracking",
-    "fit": "client.api.fitting",
+    "declare_folders": "client.api.administration",
+    "init_cluster": "client.api.administration",
+    "replace_ledger_host": "client.api.administration",
+    "erase": "client.api.result_erasure",
+    "Score": "client.api.score_job",
+    "expected": "client.api.expectations",
+    "score": "client.api.score_job",
+    "track": "client.api.track_output",
+    "fit": "client.api.whole_fit",
     "generate": "synthetic.generate",
     "generate_raw": "synthetic.raw",
-    "inspect": "client.api.inspecting",
+    "inspect": "client.api.input_inspection",
     "save_keys": "client.verify.verification_in_parts",
     "save_part": "client.verify.verification_in_parts",
-    "verify": "client.api.verifying",
+    "verify": "client.api.verification_routes",
     "verify_parts": "client.verify.verification_in_parts",
 }
 

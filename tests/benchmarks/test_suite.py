@@ -35,8 +35,8 @@ def test_few_slices_with_many_patterns_are_each_at_rest(monkeypatch, loss, seeds
 def test_a_layer_that_lacks_a_component_gives_finite_steps():
     drawn = suite.DISTRICTS(np.random.default_rng(0))
     tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (2, 8, 1), ranges=True)
-    faint = [rows + least for rows, least in zip(drawn.truth, (0, 1e-25, 1e-3), strict=True)]
-    job = Job(tensor, Settings(rank=16, loss="gaussian"), earlier=faint, searchers=0)
+    ill_conditioned = [rows + least for rows, least in zip(drawn.truth, (0, 1e-25, 1e-3), strict=True)]
+    job = Job(tensor, Settings(rank=16, loss="gaussian"), earlier=ill_conditioned, searchers=0)
     for _ in range(12):
         job.step()
     assert not job.setbacks and job.fit() > 0.9

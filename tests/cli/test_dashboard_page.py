@@ -10,7 +10,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from msgspec.structs import replace
 
 from elastic_cp.client.monitor.dashboard import Detail, application, take_snapshot, token_for
-from elastic_cp.client.pages.rendering import render
+from elastic_cp.client.pages.html_pages import render
 from elastic_cp.client.results.summary import Event
 from tests.cli.running import ENDLESS
 from tests.cli.test_later_input import week

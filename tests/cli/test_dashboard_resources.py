@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from elastic_cp.client.api import machines
 from elastic_cp.client.monitor import dashboard
 from elastic_cp.client.monitor.metrics import of_resources
-from elastic_cp.client.pages.rendering import render
+from elastic_cp.client.pages.html_pages import render
 from elastic_cp.client.time_left import TimeLeft
 from tests.cli.running import taps
 

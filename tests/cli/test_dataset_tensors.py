@@ -6,7 +6,7 @@ import pytest
 
 from elastic_cp import InputError, fit, verify
 from elastic_cp.protocol.changes.notes import Notes
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from tests.cluster.waiting import eventually
 from tests.tensor.feeds import write_feed
 from tests.tensor.reading_support import save
@@ -70,7 +70,7 @@ def test_an_add_whose_ids_have_lost_their_zeros_here_and_there_leaves_the_datase
 def notes(dataset, tmp_path):
     files = dataset._record().note_files()
     paths = [next(tmp_path.parent.glob(f"cluster*/nodes/*/files/{file.name}")) for file in files]
-    found = [packing.unpack(packing.as_array(path.read_bytes()), Notes) for path in paths]
+    found = [stored_format.unpack(stored_format.as_array(path.read_bytes()), Notes) for path in paths]
     text = repr(found)
     assert found[0].added[0].file.path in text  # What they do spell out is seen.
     return text

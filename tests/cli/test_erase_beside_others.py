@@ -8,7 +8,7 @@ import pytest
 
 from elastic_cp import ElasticError, InputError, Result, erase, objects
 from elastic_cp.client import scratch
-from elastic_cp.client.results import erasing, staging, stripping
+from elastic_cp.client.results import label_removal, staging_folder, stripped_copy
 from elastic_cp.client.results.summary import Event
 from tests.cli.buckets import loopback_bucket
 from tests.client.handmade import even_matrices, write_result
@@ -32,13 +32,13 @@ def place(request, tmp_path):
 
 def export(folder, place, job="first", **changes):
     made = write_result(folder / job, LABELS, even_matrices(LABELS, 1), [900.0], job=job, **changes)
-    with staging.staged(place, overwrite=True) as hidden:
+    with staging_folder.staged(place, overwrite=True) as hidden:
         made.path.rename(hidden / scratch.DRAFT)
 
 
 def before_it_is_published(monkeypatch, place, writer, work):
     """In a folder, while the draft is synced. In a bucket, after the result was read."""
-    owner, name = (writer, "staged") if objects.is_url(place) else (staging, "_sync")
+    owner, name = (writer, "staged") if objects.is_url(place) else (staging_folder, "_sync")
     step, left = getattr(owner, name), iter([work])
     monkeypatch.setattr(owner, name, lambda *given, **more: (next(left, int)(), step(*given, **more))[1])
 
@@ -49,21 +49,21 @@ def cards(place):
 
 def test_two_erasures_both_hold(tmp_path, place, monkeypatch):
     export(tmp_path, place)
-    before_it_is_published(monkeypatch, place, erasing, lambda: erase(place, {"card": ["C2"]}))
+    before_it_is_published(monkeypatch, place, label_removal, lambda: erase(place, {"card": ["C2"]}))
     assert erase(place, {"card": ["C1"]}).rows == {"card": 1}
     assert set(LABELS["card"]) - cards(place) == {"C1", "C2"}
 
 
 def test_an_erasure_goes_on_in_the_fit_that_has_replaced_its_result(tmp_path, place, monkeypatch):
     export(tmp_path, place)
-    before_it_is_published(monkeypatch, place, erasing, lambda: export(tmp_path, place, "second"))
+    before_it_is_published(monkeypatch, place, label_removal, lambda: export(tmp_path, place, "second"))
     erase(place, {"card": ["C1"]})
     assert Result(place).summary.job == "second" and "C1" not in cards(place)
 
 
 def test_stripping_in_place_undoes_no_later_fit(tmp_path, place, monkeypatch):
     export(tmp_path, place)
-    before_it_is_published(monkeypatch, place, stripping, lambda: export(tmp_path, place, "second"))
+    before_it_is_published(monkeypatch, place, stripped_copy, lambda: export(tmp_path, place, "second"))
     with pytest.raises(InputError, match="overwritten after it was opened"):
         Result(place).strip(place, public="station", overwrite=True)
     assert Result(place).summary.job == "second"
@@ -74,9 +74,9 @@ def test_a_drive_without_locks_gets_back_a_fit_that_came_after_the_last_look(tmp
         raise OSError("no locks")
 
     export(tmp_path, place := tmp_path / "week")
-    move, left = staging.set_aside, iter([lambda: export(tmp_path, place, "second")])
+    move, left = staging_folder.set_aside, iter([lambda: export(tmp_path, place, "second")])
     monkeypatch.setattr("fcntl.flock", refuse)
-    monkeypatch.setattr(staging, "set_aside", lambda *given: (next(left, int)(), move(*given))[1])
+    monkeypatch.setattr(staging_folder, "set_aside", lambda *given: (next(left, int)(), move(*given))[1])
     erase(place, {"card": ["C1"]})
     assert Result(place).summary.job == "second" and "C1" not in cards(place)
 

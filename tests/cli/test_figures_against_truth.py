@@ -8,7 +8,7 @@ from tests.cli.running import run
 from tests.cli.travellers import text_of
 from tests.model.planted import full
 from tests.model.second_draw import draws, holds, true_fit
-from tests.model.test_magnitudes import faint_table
+from tests.model.test_magnitudes import ill_conditioned_table
 
 
 def fitted(cluster, seen, rank, **options):
@@ -48,7 +48,7 @@ def test_odds_that_run_away_spoil_neither_the_prediction_nor_its_figure(cluster)
 @pytest.mark.parametrize(("mean", "contrast"), [(1e7, 0.05), (3e4, 0.1)])
 def test_a_faint_table_has_its_figure_and_its_rank(cluster, mean, contrast):
     random = np.random.default_rng(0)
-    means = faint_table(random, mean, contrast, (60, 30, 20))
+    means = ill_conditioned_table(random, mean, contrast, (60, 30, 20))
     seen, *unseen = (random.poisson(means).astype(float) for _ in range(4))
     result = fitted(cluster, seen, [1, 3])
     assert result.rank == 3

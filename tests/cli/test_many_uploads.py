@@ -7,7 +7,7 @@ import pytest
 from elastic_cp import Cluster, InputError
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.node import Node
-from elastic_cp.tensor.input import reading
+from elastic_cp.tensor.input import batch_reader
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
@@ -30,11 +30,11 @@ def test_they_are_not_opened_one_by_one_unless_one_is_wrong(tmp_path):
 
 
 def _telling_node(host):
-    def read_schema(file, options, real=reading.read_schema):
+    def read_schema(file, options, real=batch_reader.read_schema):
         Path(host.me.data_dir, MARK).touch()
         return real(file, options)
 
-    reading.read_schema = read_schema
+    batch_reader.read_schema = read_schema
     return Node(host)
 
 

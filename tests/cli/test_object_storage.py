@@ -21,7 +21,7 @@ import pytest
 
 from elastic_cp import Cluster, ElasticError, InputError, Result, Stalled, fit, inspect, objects, verify
 from elastic_cp.client import scratch
-from elastic_cp.client.api import exporting
+from elastic_cp.client.api import export_folder
 from elastic_cp.client.results import remote
 from elastic_cp.client.results.mirror import Mirror
 from elastic_cp.cluster.setup import init
@@ -55,8 +55,8 @@ def site(bucket, tmp_path_factory):
 @pytest.fixture
 def through_client(monkeypatch):
     """The files of exports that nodes sent to this process instead of writing them."""
-    paths, write = [], exporting.write_part
-    monkeypatch.setattr(exporting, "write_part", lambda *given: (paths.append(given[0]), write(*given)))
+    paths, write = [], export_folder.write_part
+    monkeypatch.setattr(export_folder, "write_part", lambda *given: (paths.append(given[0]), write(*given)))
     return paths
 
 

@@ -127,7 +127,7 @@ def test_a_mostly_superseded_file_that_is_converted_after_a_drop_takes_back_no_c
 @pytest.mark.parametrize(
     "parts",
     [[rolling(0)[::-1]], [rolling(0)[::2], rolling(0)[1::2]], [WEEK[:300], WEEK[300:600]], [rolling(0)[1:]]],
-    ids=["reordered", "dealt", "halved", "shortened"],
+    ids=["reordered", "assigned", "halved", "shortened"],
 )
 def test_a_rolling_export_that_is_rewritten_takes_back_no_correction_unasked(add, tmp_path, parts, drop):
     paths = [write(tmp_path / f"incoming/{number}.csv", rolling(number)) for number in range(2)]

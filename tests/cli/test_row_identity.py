@@ -7,7 +7,7 @@ import pytest
 
 from elastic_cp import InputError
 from elastic_cp.protocol.changes.overlaps import Overlap, overlap_among
-from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.input import batch_reader, files
 from elastic_cp.tensor.repeats.row_ids import possible_ids, variety_of
 from elastic_cp.tensor.source import InputOptions
 from tests.cli.dataset_support import KEY, STORED, day, taps, voided, write
@@ -17,8 +17,8 @@ from tests.cli.running import run, run_json
 def ids_in(path, rows, **options):
     options = InputOptions.for_new_job({"modes": STORED, "keeps_times": True, **options})
     (file,) = files.list_share((str(write(path, rows)),), None, str, slice(None))[1]
-    schema = reading.merge_schemas([(file, reading.read_schema(file, options))], options)
-    batches = reading.read_piece(file, 0, schema, options, lambda _: None, schema.others)
+    schema = batch_reader.merge_schemas([(file, batch_reader.read_schema(file, options))], options)
+    batches = batch_reader.read_piece(file, 0, schema, options, lambda _: None, schema.others)
     return possible_ids([variety_of(batches, schema, 0)])
 
 

@@ -14,7 +14,7 @@ import pytest
 
 from elastic_cp import Cluster, InputError, Result, verify
 from elastic_cp.client.monitor.dashboard import take_snapshot
-from elastic_cp.client.pages.rendering import render
+from elastic_cp.client.pages.html_pages import render
 from tests.cli.running import COMMAND, ENDLESS, MODES, TAP_MODES, read_until, run, run_json, start, taps
 from tests.cluster.waiting import eventually
 

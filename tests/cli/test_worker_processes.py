@@ -9,7 +9,7 @@ import pytest
 from elastic_cp import ElasticError, inspect, verify
 from elastic_cp import fit as fitted
 from elastic_cp.client import workers
-from elastic_cp.client.api import verifying
+from elastic_cp.client.api import verification_routes
 from elastic_cp.model.scoring import baseline
 from tests.cli.running import run
 
@@ -62,7 +62,7 @@ def test_a_dataset_is_verified_by_ranges_as_its_files_are_as_a_whole(
     result = fitted(dataset, 2, cluster=cluster, modes=MODES, grid=(2, 1, 1, 1), unknown=dark)
     monkeypatch.setattr(baseline, "ALWAYS_VISITED_ENTRIES", 0)
     whole = verify(result, week)
-    monkeypatch.delattr(verifying, "recompute")
+    monkeypatch.delattr(verification_routes, "recompute")
     own = verify(result, dataset, cluster=cluster)
     assert (own.agrees, own.nnz) == (True, whole.nnz)
     assert (own.loss, own.null_loss, own.fit) == pytest.approx(

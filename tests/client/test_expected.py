@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError
-from elastic_cp.client.api import expecting
-from elastic_cp.client.api.expecting import expected
+from elastic_cp.client.api import expectations
+from elastic_cp.client.api.expectations import expected
 from elastic_cp.client.results import sums
 from elastic_cp.client.results.factor import Factor
 from tests.client.handmade import dense_model, even_matrices, random_matrices, write_result
@@ -81,7 +81,7 @@ def test_a_long_mode_is_never_read_whole(tmp_path, monkeypatch, loss):
         return matrix
 
     monkeypatch.setattr(Factor, "empty_matrix", only_short)
-    for module in (sums, expecting):
+    for module in (sums, expectations):
         monkeypatch.setattr(module, "MOST_SORTED", 199)
     np.testing.assert_allclose(expected(result, ["station"])["expected"], means.sum(axis=(0, 2)), 1e-4)
     table = pq.read_table(expected(result, ["station", "card"], out=tmp_path / "e.parquet"))

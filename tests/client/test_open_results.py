@@ -9,7 +9,7 @@ import pytest
 
 from elastic_cp import ElasticError, InputError, assign
 from elastic_cp.client.pages import report
-from elastic_cp.client.results import stripping
+from elastic_cp.client.results import stripped_copy
 from tests.client.commuters import LABELS, WEIGHTS
 from tests.client.handmade import random_matrices, write_result
 
@@ -60,8 +60,8 @@ def test_a_report_never_lands_in_a_replacement(result, monkeypatch):
 
 
 def test_a_copy_that_is_replaced_at_once_is_not_answered_with_its_replacement(result, tmp_path, monkeypatch):
-    strip, out = stripping.strip, tmp_path / "shared"
-    monkeypatch.setattr(stripping, "strip", lambda *given: (strip(*given), replace(out))[0])
+    strip, out = stripped_copy.strip, tmp_path / "shared"
+    monkeypatch.setattr(stripped_copy, "strip", lambda *given: (strip(*given), replace(out))[0])
     with pytest.raises(ElasticError, match="another export has replaced it"):
         result.strip(out)
     assert json.loads((out / "result.json").read_text())["job"] == "another"

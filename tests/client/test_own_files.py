@@ -13,7 +13,7 @@ import pytest
 
 from elastic_cp import ElasticError, InputError
 from elastic_cp.client import scratch
-from elastic_cp.client.results.staging import check_destination, staged
+from elastic_cp.client.results.staging_folder import check_destination, staged
 from elastic_cp.client.results.summary import Origin
 from tests.client.commuters import LABELS, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result

@@ -12,7 +12,7 @@ from elastic_cp import InputError, Result, assign
 from elastic_cp.client.pages import index
 from elastic_cp.client.results import factor
 from elastic_cp.client.results.counts import with_changes
-from elastic_cp.client.results.filling import Filling
+from elastic_cp.client.results.imputed_shares import Filling
 from elastic_cp.client.results.similarity import similarities
 from elastic_cp.client.results.summary import Event, Fingerprint, Origin
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices

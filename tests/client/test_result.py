@@ -8,7 +8,7 @@ import tensorly
 
 from elastic_cp import InputError, Result
 from elastic_cp.client.pages.profiles import TOP_LABELS, profiles
-from elastic_cp.client.results.filling import Filling
+from elastic_cp.client.results.imputed_shares import Filling
 from tests.client.commuters import LABELS, MARKUP, WEIGHTS, matrices
 from tests.client.handmade import dense_model, random_matrices, write_result
 

@@ -6,15 +6,15 @@ import stat
 import pytest
 
 from elastic_cp import InputError, erase
-from elastic_cp.protocol.access import rendering
+from elastic_cp.protocol.access import shard_renderer
 
 
 def test_a_nodes_file_is_as_open_as_the_clients_folder(tmp_path):
-    for name in (rendering.RESULT, rendering.UNFINISHED):
+    for name in (shard_renderer.RESULT, shard_renderer.UNFINISHED):
         (tmp_path / name).mkdir()
         (tmp_path / name).chmod(0o770)
-    rendering.write_staged(tmp_path, "part", b"rows")
-    assert stat.S_IMODE((tmp_path / rendering.RESULT / "part").stat().st_mode) == 0o660
+    shard_renderer.write_staged(tmp_path, "part", b"rows")
+    assert stat.S_IMODE((tmp_path / shard_renderer.RESULT / "part").stat().st_mode) == 0o660
 
 
 def test_who_may_not_delete_the_old_factors_erases_nothing(result, monkeypatch):

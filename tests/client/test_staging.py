@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from elastic_cp import ElasticError, InputError, generate
-from elastic_cp.client.results.staging import check_destination, staged, write_whole
+from elastic_cp.client.results.staging_folder import check_destination, staged, write_whole
 
 
 def summary(job):

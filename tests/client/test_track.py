@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError
-from elastic_cp.client.api.tracking import track
+from elastic_cp.client.api.track_output import track
 from elastic_cp.client.results.summary import Origin
 from tests.client.handmade import add_sums, write_result
 

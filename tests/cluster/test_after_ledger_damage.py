@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.cluster.ledger import etcd_ledger, operating, sqlite_ledger
+from elastic_cp.cluster.ledger import etcd_ledger, operator_commands, sqlite_ledger
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.registry import DatasetRecord, Registry, encode
@@ -37,9 +37,9 @@ def test_a_listing_and_a_read_agree_on_a_dataset_with_a_damaged_key(ledger):
 
 
 def resume(ledger, monkeypatch, *, starts_it, lose_history):
-    monkeypatch.setattr(operating, "_until_serving", lambda *_: asyncio.sleep(0, result=starts_it))
-    monkeypatch.setattr(operating, "connect", lambda _: contextlib.nullcontext((None, ledger)))
-    asyncio.run(operating.resume_ledger(SimpleNamespace(is_local=False), lose_history=lose_history))
+    monkeypatch.setattr(operator_commands, "_until_serving", lambda *_: asyncio.sleep(0, result=starts_it))
+    monkeypatch.setattr(operator_commands, "connect", lambda _: contextlib.nullcontext((None, ledger)))
+    asyncio.run(operator_commands.resume_ledger(SimpleNamespace(is_local=False), lose_history=lose_history))
 
 
 def test_a_consent_holds_for_a_loss_that_is_noticed_after_it(ledger, monkeypatch):

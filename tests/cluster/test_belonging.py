@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from elastic_cp.cluster import belonging
+from elastic_cp.cluster import cluster_identity
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger.replacements import Replacement
 from elastic_cp.cluster.setup import init
@@ -68,7 +68,7 @@ def test_a_wrong_start_does_not_take_the_directory_of_a_ledger_host_without_node
 
     assert status_of_start(own, 0, "this member serves") is None
     if not has_note:  # As an earlier release left it.
-        (machine.data_dir / belonging.NOTE).unlink(missing_ok=True)
+        (machine.data_dir / cluster_identity.NOTE).unlink(missing_ok=True)
     assert status_of_start(other, 1, "listening") == (2 if has_note else None)
     assert status_of_start(own, 0, "a ledger member on") is None
 
@@ -79,10 +79,10 @@ def test_a_cluster_may_change_its_keys_and_then_its_hosts(tmp_path):
     moved = cluster(tmp_path, "moved", ["x"], keys_of=new_keys)
     data_dir = with_a_job(tmp_path / "data")  # With no note, as an earlier release left it.
     for config in (first, new_keys, moved):
-        belonging.require_own(config, data_dir)
-        belonging.note_as_own(config, data_dir)
+        cluster_identity.require_own(config, data_dir)
+        cluster_identity.note_as_own(config, data_dir)
     with pytest.raises(InputError, match="another cluster"):
-        belonging.require_own(first, data_dir)
+        cluster_identity.require_own(first, data_dir)
 
 
 def test_a_directory_without_data_or_with_a_damaged_note_is_taken(tmp_path):
@@ -91,13 +91,13 @@ def test_a_directory_without_data_or_with_a_damaged_note_is_taken(tmp_path):
         cluster(tmp_path, "b", ["a:7390"]),
         tmp_path / "data",
     )
-    belonging.note_as_own(theirs, data_dir)
-    belonging.require_own(ours, data_dir)
+    cluster_identity.note_as_own(theirs, data_dir)
+    cluster_identity.require_own(ours, data_dir)
     (data_dir / "etcd/member").mkdir(parents=True)
     with pytest.raises(InputError, match="another cluster"):
-        belonging.require_own(ours, data_dir)
-    (data_dir / belonging.NOTE).write_bytes(b"\0\0")
-    belonging.require_own(ours, data_dir)
+        cluster_identity.require_own(ours, data_dir)
+    (data_dir / cluster_identity.NOTE).write_bytes(b"\0\0")
+    cluster_identity.require_own(ours, data_dir)
 
 
 @pytest.mark.parametrize("keeps_ledger", [False, True], ids=["an earlier cluster", "replaced keys"])
@@ -105,7 +105,9 @@ def test_new_keys_on_the_same_hosts_are_refused_only_with_another_ledger(tmp_pat
     with Machines(tmp_path, count=2, ledgers=1) as machines:
         host, worker = machines
         for machine in machines:
-            eventually(lambda note=machine.data_dir / belonging.NOTE: json.loads(note.read_text())["ledger"])
+            eventually(
+                lambda note=machine.data_dir / cluster_identity.NOTE: json.loads(note.read_text())["ledger"]
+            )
         for machine in machines:
             machine.kill()
             machine.log_path.unlink()
@@ -128,7 +130,7 @@ def test_new_keys_on_the_same_hosts_are_refused_only_with_another_ledger(tmp_pat
 def test_new_keys_are_taken_after_every_first_ledger_host_was_replaced(tmp_path):
     first, data_dir = cluster(tmp_path, "first", ["a:1", "b:1", "c:1"]), with_a_job(tmp_path / "m")
     first.learn(tuple(Replacement(f"{old}:1", f"{new}:1") for old, new in ("ad", "be", "cf")))
-    belonging.note_as_own(first, data_dir)
-    belonging.require_own(cluster(tmp_path, "rekeyed", first.ledger_hosts), data_dir)
+    cluster_identity.note_as_own(first, data_dir)
+    cluster_identity.require_own(cluster(tmp_path, "rekeyed", first.ledger_hosts), data_dir)
     with pytest.raises(InputError, match="belongs to another cluster"):
-        belonging.require_own(cluster(tmp_path, "other", first.file.ledger_hosts), data_dir)
+        cluster_identity.require_own(cluster(tmp_path, "other", first.file.ledger_hosts), data_dir)

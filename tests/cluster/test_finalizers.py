@@ -7,7 +7,7 @@ import pytest
 
 from elastic_cp import libraries
 from elastic_cp.model.paging.pool import Pool
-from elastic_cp.tensor.blocks.opening import KeyOpener
+from elastic_cp.tensor.blocks.tile_opener import KeyOpener
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.tiles.lanes import Lanes
 from tests.tensor.samples import schema_of

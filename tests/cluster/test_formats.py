@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.core import packing
 from elastic_cp.protocol.core import registry as registry
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import Hold, Roster
 
@@ -20,11 +20,11 @@ def test_a_ledger_value_of_a_later_format_is_refused():
 
 
 def test_a_stored_file_of_a_later_format_is_refused():
-    data = packing.pack({0: np.arange(3)})
-    assert packing.unpack(data, dict[int, np.ndarray])[0].tolist() == [0, 1, 2]
-    data[len(packing.MAGIC)] = 6
+    data = stored_format.pack({0: np.arange(3)})
+    assert stored_format.unpack(data, dict[int, np.ndarray])[0].tolist() == [0, 1, 2]
+    data[len(stored_format.MAGIC)] = 6
     with pytest.raises(ElasticError, match="has format 6"):
-        packing.unpack(data, dict[int, np.ndarray])
+        stored_format.unpack(data, dict[int, np.ndarray])
 
 
 def test_a_hold_is_read_under_its_stored_names():

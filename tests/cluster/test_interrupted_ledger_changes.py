@@ -9,10 +9,10 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.ledger import founding
+from elastic_cp.cluster.ledger import bootstrap
 from elastic_cp.cluster.ledger.etcd_log import Position
-from elastic_cp.cluster.ledger.replacing import replace_host
-from elastic_cp.cluster.ledger.vetting import readable_writes
+from elastic_cp.cluster.ledger.host_replacement import replace_host
+from elastic_cp.cluster.ledger.source_checks import readable_writes
 from tests.cluster.machines import Machines, member_folder
 from tests.cluster.test_ledger_disks import kill, start
 from tests.cluster.test_ledger_replacement import copy_of_file, own_files
@@ -59,7 +59,7 @@ def test_an_heir_that_crashes_between_its_renames_has_one_whole_line(tmp_path, m
     with monkeypatch.context() as patch, contextlib.suppress(KeyboardInterrupt):
         for name in ("rename", "replace"):
             patch.setattr(os, name, rename)
-        folder.take_next(resumption := founding.Resumption("token", Position(2, 9)))
+        folder.take_next(resumption := bootstrap.Resumption("token", Position(2, 9)))
     restarted = member_folder(folder.path)
     found = (folder.path / "member/log").read_text(), restarted.standing.resumptions
     assert found == (("resumed", (resumption,)) if renames else ("former", ())) and not folder.next.exists()

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.core import label_files, packing
+from elastic_cp.protocol.core import label_files, stored_format
 from elastic_cp.protocol.core.datasets import Change
 from elastic_cp.protocol.core.label_files import JobLists
 from elastic_cp.protocol.core.records import JobRecord, Spec
@@ -50,7 +50,7 @@ def test_a_plain_job_has_nothing_to_file():
 
 def test_a_checksum_tells_nothing_of_the_labels():
     one, other = (label_files.pack(JobLists.of(SPECS[0])) for _ in range(2))
-    assert packing.checksum(one) != packing.checksum(other)
+    assert stored_format.checksum(one) != stored_format.checksum(other)
 
 
 def test_a_bare_list_cannot_pass_for_an_empty_one():

@@ -11,9 +11,9 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.ledger import etcd_log, founding
+from elastic_cp.cluster.ledger import bootstrap, etcd_log
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
-from elastic_cp.cluster.ledger.operating import why_waiting
+from elastic_cp.cluster.ledger.operator_commands import why_waiting
 from elastic_cp.cluster.network.transport import TcpNetwork
 from elastic_cp.errors import ElasticError
 from tests.cluster.machines import Machines, member_folder
@@ -106,15 +106,15 @@ def test_sound_members_start_without_the_longest_log_if_etcd_cannot_run_on_it(cl
 
 def test_resume_passes_over_an_heir_that_cannot_begin_and_no_log_is_given_up_for_it(cluster, tmp_path):
     count_up(cluster, 5)
-    heir = stop_with_the_longest_log(cluster)
-    sound = next(machine for machine in cluster if machine is not heir)
-    start(heir, until="may have", **with_etcd(tmp_path, '[ "$1" = --version ] || exit 1'))
+    recovery_source = stop_with_the_longest_log(cluster)
+    sound = next(machine for machine in cluster if machine is not recovery_source)
+    start(recovery_source, until="may have", **with_etcd(tmp_path, '[ "$1" = --version ] || exit 1'))
     start(sound, until="may have")
     with ThreadPoolExecutor() as pool:
         resuming = pool.submit(resume, cluster, lose_history=True)
         eventually(lambda: "this member serves" in sound.log())
         assert not set_aside(sound)
-        restart(heir)
+        restart(recovery_source)
         resuming.result()
     assert count_up(cluster) == 6
 
@@ -307,7 +307,7 @@ def test_hosts_that_lost_only_etcds_own_folder_found_no_second_ledger(cluster, t
 
 def test_a_host_with_the_files_of_jobs_founds_no_ledger(tmp_path):
     (tmp_path / "nodes/0/files/job").mkdir(parents=True)
-    assert not founding.my_founding(founding.load(tmp_path / "etcd"), [], is_first=True)
+    assert not bootstrap.my_founding(bootstrap.load(tmp_path / "etcd"), [], is_first=True)
 
 
 def test_a_log_that_was_set_aside_is_never_replaced(cluster):
@@ -325,8 +325,8 @@ def knows_the_others(machine, cluster):
     standings = {
         each.address: json.loads((each.data_dir / "etcd/standing.json").read_text()) for each in cluster
     }
-    lives = {name: each.get("lives") for name, each in standings.items() if name != machine.address}
-    return all(lives.values()) and standings[machine.address].get("lives_seen") == lives
+    incarnations = {name: each.get("lives") for name, each in standings.items() if name != machine.address}
+    return all(incarnations.values()) and standings[machine.address].get("lives_seen") == incarnations
 
 
 @pytest.mark.parametrize("others_serve", [True, False])
@@ -350,10 +350,14 @@ def test_a_disk_from_before_a_restore_of_all_hosts_does_not_undo_what_followed(c
     for machine in cluster:
         machine.data_dir.rename(copy(machine, "before"))
         copy(machine, "backup").rename(machine.data_dir)
-    lives = {machine.name: founding.load(machine.data_dir / "etcd").lives for machine in cluster}
+    incarnations = {
+        machine.name: bootstrap.load(machine.data_dir / "etcd").incarnations for machine in cluster
+    }
     start(*cluster)
     assert count_up(cluster, 100) == 100
-    eventually(lambda: all(founding.load(m.data_dir / "etcd").lives != lives[m.name] for m in cluster))
+    eventually(
+        lambda: all(bootstrap.load(m.data_dir / "etcd").incarnations != incarnations[m.name] for m in cluster)
+    )
     settle()
 
     restarting = cluster[:1] if others_serve else cluster
@@ -418,7 +422,7 @@ def test_two_restored_hosts_yield_to_a_third_that_was_replaced_since(cluster):
     kill(*cluster)
     for machine in cluster[:2]:
         shutil.copytree(machine.data_dir, f"{machine.data_dir}-backup")
-    start(*cluster)  # So that the life which the backups saw is not the third host's last.
+    start(*cluster)  # So that the incarnation which the backups saw is not the third host's last.
     settle()
     cluster[2].kill()
     cluster[2].wipe()

@@ -6,7 +6,7 @@ import ssl
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.cluster.ledger import founding, peer_certificates, prerequisites
+from elastic_cp.cluster.ledger import bootstrap, peer_certificates, prerequisites
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, Program, ledger_hosts_of
 from elastic_cp.cluster.network.tls import Tls
 from elastic_cp.cluster.setup import init
@@ -96,8 +96,8 @@ def test_etcd_3_6_is_refused_until_a_late_3_5_has_served(tmp_path, last):
     etcd = etcd_of(tmp_path, (3, 6, 4))
     (etcd.folder / "member/wal").mkdir(parents=True)
     (etcd.folder / "member/wal/0.wal").touch()
-    founding.store(etcd.folder, replace(founding.fresh(is_blank=False), served_with=f"{last} 0"))
+    bootstrap.store(etcd.folder, replace(bootstrap.fresh(is_blank=False), served_with=f"{last} 0"))
     with pytest.raises(InputError, match=r"3\.5\.26"):
         prerequisites.require(etcd)
-    founding.store(etcd.folder, replace(founding.fresh(is_blank=False), served_with="3.5.26 0"))
+    bootstrap.store(etcd.folder, replace(bootstrap.fresh(is_blank=False), served_with="3.5.26 0"))
     prerequisites.require(etcd)

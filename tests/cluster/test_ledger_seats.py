@@ -12,11 +12,18 @@ import uvloop
 
 from elastic_cp import Cluster
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.draining import with_ledger
-from elastic_cp.cluster.ledger import etcd_log, founding, lines, operating, resuming, sqlite_ledger
+from elastic_cp.cluster.drained_hosts import with_ledger
+from elastic_cp.cluster.ledger import (
+    bootstrap,
+    etcd_log,
+    lineages,
+    operator_commands,
+    restart_rules,
+    sqlite_ledger,
+)
+from elastic_cp.cluster.ledger.bootstrap import Standing
 from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
 from elastic_cp.cluster.ledger.etcd_log import Position
-from elastic_cp.cluster.ledger.founding import Standing
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.jobs.messages import NodeStatus
 from tests.cluster.machines import Machines, member_folder
@@ -24,24 +31,26 @@ from tests.cluster.test_machines import count_up, member_id
 from tests.cluster.waiting import eventually
 
 
-def report(lives, others_lives, end, *, votes=False):
-    """Of a host that has seen all hosts in the same lives."""
-    standing = Standing(2, "", lives=lives, lives_seen=dict.fromkeys(others_lives, lives))
-    return lines.Report(standing, end, votes, ledger=1, committed=end.entry, seats=3)
+def report(incarnations, others_incarnations, end, *, votes=False):
+    """Of a host that has seen all hosts in the same incarnations."""
+    standing = Standing(
+        2, "", incarnations=incarnations, incarnations_seen=dict.fromkeys(others_incarnations, incarnations)
+    )
+    return lineages.Report(standing, end, votes, ledger=1, committed=end.entry, seats=3)
 
 
 @pytest.mark.parametrize("votes", [False, True])
-@pytest.mark.parametrize("undone_lives", [(), ("undone",)])
+@pytest.mark.parametrize("undone_incarnations", [(), ("undone",)])
 @pytest.mark.parametrize("old_end", [Position(9, 900), Position(2, 5)])
 def test_a_disk_from_before_a_restore_is_neither_heir_nor_witness_while_a_host_is_down(
-    old_end, undone_lives, votes
+    old_end, undone_incarnations, votes
 ):
     reports = {
-        "old": report(("first", *undone_lives), ["sound", "down"], old_end),
+        "old": report(("first", *undone_incarnations), ["sound", "down"], old_end),
         "sound": report(("first", "restored"), ["old", "down"], Position(3, 50), votes=votes),
     }
-    assert (heir := resuming.heir(reports, 3)) != "old"
-    assert heir is None or resuming.loses_history(reports, 3)
+    assert (recovery_source := restart_rules.recovery_source(reports, 3)) != "old"
+    assert recovery_source is None or restart_rules.loses_history(reports, 3)
 
 
 def test_hosts_that_know_their_own_lives_resume_without_one_that_is_down():
@@ -49,7 +58,7 @@ def test_hosts_that_know_their_own_lives_resume_without_one_that_is_down():
         "a": report(("first", "second"), ["b", "down"], Position(3, 50)),
         "b": report(("first", "second"), ["a", "down"], Position(3, 49)),
     }
-    assert resuming.heir(reports, 3) == "a" and not resuming.loses_history(reports, 3)
+    assert restart_rules.recovery_source(reports, 3) == "a" and not restart_rules.loses_history(reports, 3)
 
 
 @pytest.mark.parametrize("kind", ["link", "mount point"])
@@ -87,7 +96,7 @@ def test_a_learner_whose_log_has_an_id_without_a_seat_joins_anew(tmp_path):
         machine.wipe()
         (tmp_path / "removed").rename(machine.data_dir)
         shutil.rmtree(tmp_path / "cluster.disks")  # Or its record would show that this disk was replaced.
-        member_folder(machine.data_dir / "etcd").amend(is_learner=True, lives=())
+        member_folder(machine.data_dir / "etcd").amend(is_learner=True, incarnations=())
         # A real one ends at once, and then runs for ever without a seat.
         (program := tmp_path / "bin/etcd").parent.mkdir()
         waits = f'[ "$1" = --version ] || [ -e {machine.data_dir}/etcd.old ] || exec sleep 600'
@@ -95,7 +104,7 @@ def test_a_learner_whose_log_has_an_id_without_a_seat_joins_anew(tmp_path):
         program.chmod(0o700)
         machine.start(PATH=f"{program.parent}:{os.environ['PATH']}")
         eventually(lambda: cluster.status(0))
-        eventually(lambda: not founding.load(machine.data_dir / "etcd").is_learner)
+        eventually(lambda: not bootstrap.load(machine.data_dir / "etcd").is_learner)
 
 
 def test_a_host_whose_etcd_hangs_does_not_make_another_safe_to_stop(tmp_path):
@@ -135,7 +144,7 @@ def test_a_long_log_from_before_a_restore_does_not_keep_the_others_from_voting()
         "a": report(("first", "restored"), ["old", "b"], Position(3, 50)),
         "b": report(("first", "restored"), ["old", "a"], Position(3, 50)),
     }
-    assert [name for name in reports if resuming.may_vote(name, reports)] == ["a", "b"]
+    assert [name for name in reports if restart_rules.may_vote(name, reports)] == ["a", "b"]
 
 
 def test_resume_does_not_refuse_for_a_host_that_is_just_starting(monkeypatch, tmp_path):
@@ -148,10 +157,10 @@ def test_resume_does_not_refuse_for_a_host_that_is_just_starting(monkeypatch, tm
         return len(looks) > 2
 
     looks, cluster = [], Machines(tmp_path, nodes=0)
-    monkeypatch.setattr(operating, "_survey", survey)
-    monkeypatch.setattr(operating, "serves", serves)
-    monkeypatch.setattr(operating, "now", lambda: len(looks))
-    uvloop.run(operating._until_serving(cluster.config, lose_history=False))
+    monkeypatch.setattr(operator_commands, "_survey", survey)
+    monkeypatch.setattr(operator_commands, "serves", serves)
+    monkeypatch.setattr(operator_commands, "now", lambda: len(looks))
+    uvloop.run(operator_commands._until_serving(cluster.config, lose_history=False))
 
 
 def test_status_names_a_member_that_is_out_while_the_others_serve(tmp_path):
@@ -162,14 +171,14 @@ def test_status_names_a_member_that_is_out_while_the_others_serve(tmp_path):
 
 
 def test_the_advice_says_what_empty_disks_may_cost():
-    empty = lines.Report(Standing(2, ""), None, False)
+    empty = lineages.Report(Standing(2, ""), None, False)
     reports = {"a": empty, "b": empty, "lagging": report(("first",), [], Position(2, 5))}
-    assert "a, b have no log" in operating._advice(reports, 3, "resume")[0]
+    assert "a, b have no log" in operator_commands._advice(reports, 3, "resume")[0]
 
 
 def test_members_that_are_only_slow_are_not_called_out_and_count_for_a_drain(tmp_path, monkeypatch):
     async def read_slowly(ledger, key):
-        await asyncio.sleep(operating.ASK_S + 0.1)
+        await asyncio.sleep(operator_commands.ASK_S + 0.1)
         return await read(ledger, key)
 
     async def look():
@@ -180,7 +189,7 @@ def test_members_that_are_only_slow_are_not_called_out_and_count_for_a_drain(tmp
         drained = NodeStatus(member, True, drained=True, in_the_way=())
         async with connect(cluster.config) as (network, _):
             (node,) = await with_ledger(cluster.config, network, [drained], slowness_s=10)
-            notes = await operating.members_out(cluster.config, network)
+            notes = await operator_commands.members_out(cluster.config, network)
         return not node.in_the_way and ["is slow" in note for note in notes] == [True] * 3
 
     with Machines(tmp_path, nodes=0) as cluster:
@@ -191,5 +200,5 @@ def test_members_that_are_only_slow_are_not_called_out_and_count_for_a_drain(tmp
 
 def test_the_advice_blames_no_host_that_is_down_when_all_are_ready():
     reports = dict.fromkeys("abc", report(("first",), [], Position(2, 5), votes=True))
-    said = "\n".join(operating._advice(reports, 3, "resume"))
+    said = "\n".join(operator_commands._advice(reports, 3, "resume"))
     assert "slow" in said and "down" not in said

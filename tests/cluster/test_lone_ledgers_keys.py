@@ -1,4 +1,4 @@
-"""A lone ledger host has no fellow to compare with, so it checks its keys against a checksum and its log."""
+"""A lone ledger host has no peer to compare with, so it checks its keys against a checksum and its log."""
 
 import json
 

@@ -12,7 +12,7 @@ import uvloop
 from elastic_cp import Cluster, generate
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.ledger.operating import ask_reports, ledger_hosts_of
+from elastic_cp.cluster.ledger.operator_commands import ask_reports, ledger_hosts_of
 from elastic_cp.cluster.setup import init
 from tests.cluster.machines import Machines
 from tests.cluster.test_machines import count_up

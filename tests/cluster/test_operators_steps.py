@@ -10,9 +10,9 @@ import pytest
 import uvloop
 
 from elastic_cp import Cluster
-from elastic_cp.cluster import machine, stopping
+from elastic_cp.cluster import machine, shutdown_signals
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.draining import with_ledger
+from elastic_cp.cluster.drained_hosts import with_ledger
 from elastic_cp.cluster.ledger.etcd_process import ledger_hosts_of
 from elastic_cp.cluster.network import addresses
 from elastic_cp.cluster.setup import init
@@ -43,7 +43,7 @@ def test_lost_and_found_among_the_nodes_stops_no_handing_over(tmp_path, config, 
     )
     asked = []
     monkeypatch.setattr(disk, "occupant", lambda at: asked.append(at.name) if at.name == "0" else deny(at))
-    asyncio.run(stopping._hand_over(config, tmp_path, 5))
+    asyncio.run(shutdown_signals._hand_over(config, tmp_path, 5))
     assert asked == ["0"] and "although" not in caplog.text
 
 

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import pytest
 
-from elastic_cp.cluster.ledger import lines, resuming
+from elastic_cp.cluster.ledger import lineages, restart_rules
+from elastic_cp.cluster.ledger.bootstrap import Resumption, Standing
 from elastic_cp.cluster.ledger.etcd_log import Position
-from elastic_cp.cluster.ledger.founding import Resumption, Standing
 
 EMPTY, WHOLE = 0, 100
 """A log of WHOLE or more has all that was committed."""
@@ -48,10 +48,10 @@ def canonical(hosts):
 
 def reports(hosts, present):
     def report(host):
-        line = (Resumption("", Position(2, 0)),) * host.is_current
-        standing = Standing(1, "", resumptions=line, is_learner=host.is_learner)
+        lineage = (Resumption("", Position(2, 0)),) * host.is_current
+        standing = Standing(1, "", resumptions=lineage, is_learner=host.is_learner)
         end = Position(2 - host.is_current, host.log) if host.log else None
-        return lines.Report(standing, end, host.votes, seats=sum(each.seated for each in hosts))
+        return lineages.Report(standing, end, host.votes, seats=sum(each.seated for each in hosts))
 
     return {str(each): report(hosts[each]) for each in present}
 
@@ -77,7 +77,9 @@ def admissions(hosts):
     """Any of those who may vote by the same reports go ahead."""
     said = reports(hosts, range(len(hosts)))
     may = [
-        i for i, host in enumerate(hosts) if host.log and not host.votes and resuming.may_vote(str(i), said)
+        i
+        for i, host in enumerate(hosts)
+        if host.log and not host.votes and restart_rules.may_vote(str(i), said)
     ]
     if not all(hosts[each].is_current for each in may):
         raise Broken(f"a log of an earlier generation votes: {hosts}")
@@ -99,7 +101,7 @@ def service(hosts):
             elif (
                 not host.votes
                 and host.log
-                and str(each) in lines.current(reports(after, range(len(hosts))), len(hosts))
+                and str(each) in lineages.current(reports(after, range(len(hosts))), len(hosts))
             ):
                 yield changed(after, [each], votes=True)
             elif not host.votes and not any(h.is_learner and not h.seated for h in hosts if h is not host):
@@ -120,23 +122,25 @@ def faults(hosts):
 
 
 def resumptions(hosts):
-    """Without the absent hosts' history, so that the heir's log is whole by definition."""
+    """Without the absent hosts' history, so that the recovery source's log is whole by definition."""
     for size in range(len(hosts) // 2 + 1, len(hosts) + 1):
         for present in itertools.combinations(range(len(hosts)), size):
-            if (heir := resuming.heir(reports(hosts, present), len(hosts))) is None:
+            if (
+                recovery_source := restart_rules.recovery_source(reports(hosts, present), len(hosts))
+            ) is None:
                 continue
             whole = [each for each in present if hosts[each].log >= WHOLE and hosts[each].is_current]
-            if whole and int(heir) not in whole:
+            if whole and int(recovery_source) not in whole:
                 raise Broken(f"the operator loses what a present host has: {hosts}")
             after = [host._replace(is_current=False, seated=False) for host in hosts]
             after = changed(after, present, **BLANK._replace(seated=False)._asdict())
-            yield changed(after, [int(heir)], **Host()._asdict())
+            yield changed(after, [int(recovery_source)], **Host()._asdict())
 
 
 def going_on_alone(hosts):
     said = reports(hosts, range(len(hosts)))
     for each, host in enumerate(hosts):
-        if host.votes and resuming.goes_on_unasked(str(each), said, len(hosts)):
+        if host.votes and restart_rules.goes_on_unasked(str(each), said, len(hosts)):
             if host.log < WHOLE:
                 raise Broken(f"a host goes on alone without all that was committed: {hosts}")
             after = [other._replace(is_current=False, seated=False) for other in hosts]
@@ -185,18 +189,18 @@ def test_three_hosts_that_all_answer_serve_unaided_after_any_resumptions_too():
 @pytest.mark.parametrize(
     "bug",
     [
-        lambda rule, me, said: me in lines.current(said, len(said)),
+        lambda rule, me, said: me in lineages.current(said, len(said)),
         lambda rule, me, said: rule(
-            me, {n: lines.Report(r.standing, r.log_end, False) for n, r in said.items()}
+            me, {n: lineages.Report(r.standing, r.log_end, False) for n, r in said.items()}
         ),
         lambda rule, me, said: rule(
-            me, {n: lines.Report(Standing(1, ""), r.log_end, r.votes) for n, r in said.items()}
+            me, {n: lineages.Report(Standing(1, ""), r.log_end, r.votes) for n, r in said.items()}
         ),
     ],
     ids=["all start at once", "running members are not counted", "generations are ignored"],
 )
 def test_planted_bugs_are_caught(monkeypatch, count, bug):
-    rule = resuming.may_vote
-    monkeypatch.setattr(resuming, "may_vote", lambda me, said: bug(rule, me, said))
+    rule = restart_rules.may_vote
+    monkeypatch.setattr(restart_rules, "may_vote", lambda me, said: bug(rule, me, said))
     with pytest.raises(Broken):
         explore(count, EVERY_MOVE)

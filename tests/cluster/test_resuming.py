@@ -10,9 +10,9 @@ import pytest
 import uvloop
 
 from elastic_cp import Cluster
-from elastic_cp.cluster.ledger import etcd_log, founding, protobuf
+from elastic_cp.cluster.ledger import bootstrap, etcd_log, protobuf
 from elastic_cp.cluster.ledger.etcd_log import Position
-from elastic_cp.cluster.ledger.operating import resume_ledger
+from elastic_cp.cluster.ledger.operator_commands import resume_ledger
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access import control
 from tests.cluster.machines import Machines
@@ -229,7 +229,7 @@ def test_a_machine_with_a_truncated_standing_keeps_its_member(cluster):
 
 def test_an_upgrade_that_cannot_run_sets_no_data_aside(cluster, tmp_path):
     machine, identity = cluster[0], member_id(cluster, 0)
-    eventually(lambda: founding.load(machine.data_dir / "etcd").served_with)
+    eventually(lambda: bootstrap.load(machine.data_dir / "etcd").served_with)
     (program := tmp_path / "bin/etcd").parent.mkdir()
     program.write_text('#!/bin/sh\necho "etcd Version: 3.5.99"\n[ "$1" = --version ]\n')
     program.chmod(0o700)

@@ -6,7 +6,7 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.config import connect
-from elastic_cp.cluster.ledger import founding, operating
+from elastic_cp.cluster.ledger import bootstrap, operator_commands
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.storage.disk_ids import STAMP, read_stamp
 from elastic_cp.errors import ElasticError
@@ -40,7 +40,7 @@ def data_of(machines):
 def notes(cluster):
     async def main():
         async with connect(cluster.config) as (network, _):
-            return "\n".join(await operating.members_out(cluster.config, network))
+            return "\n".join(await operator_commands.members_out(cluster.config, network))
 
     return uvloop.run(main())
 
@@ -125,7 +125,7 @@ def test_a_log_that_was_copied_before_a_crash_is_not_served(tmp_path, mounts):
 
 @pytest.mark.parametrize("hosts", [1, 3])
 def test_a_log_that_a_disk_has_hidden_is_not_served_again(tmp_path, mounts, monkeypatch, hosts):
-    monkeypatch.setattr(operating, "UNAIDED_S", 0)
+    monkeypatch.setattr(operator_commands, "UNAIDED_S", 0)
     with Machines(tmp_path, count=hosts, ledgers=hosts, nodes=0) as cluster:
         count_up(cluster)
         kill(*cluster)
@@ -164,7 +164,7 @@ def test_a_hidden_log_serves_once_its_disk_is_given_up_which_then_does_not(tmp_p
 
 
 def test_disks_that_were_replaced_in_turn_serve_only_on_the_operators_word(tmp_path, monkeypatch):
-    monkeypatch.setattr(operating, "UNAIDED_S", 0)
+    monkeypatch.setattr(operator_commands, "UNAIDED_S", 0)
     with Machines(tmp_path, nodes=0) as cluster:
         count_up(cluster)
         kill(*cluster)
@@ -207,7 +207,7 @@ def test_nothing_is_noted_on_a_disk_that_was_mounted_over_the_folder(tmp_path, m
     folder.note_lives("host", {})
     with pytest.raises(OSError, match="another disk"):
         folder.stamp()
-    assert not founding.load(tmp_path / "etcd").lives
+    assert not bootstrap.load(tmp_path / "etcd").lives
 
 
 def test_a_disk_is_missed_behind_a_link_that_leads_nowhere(tmp_path, mounts):

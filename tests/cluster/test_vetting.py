@@ -8,9 +8,9 @@ import random
 
 import pytest
 
-from elastic_cp.cluster.ledger import etcd_database, etcd_log, vetting
-from elastic_cp.cluster.ledger.fellows import AskWrites
-from elastic_cp.cluster.ledger.vetting import Verdict
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, source_checks
+from elastic_cp.cluster.ledger.ledger_peers import AskWrites
+from elastic_cp.cluster.ledger.source_checks import Verdict
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from tests.cluster.machines import Machines
@@ -23,7 +23,9 @@ from tests.cluster.waiting import eventually
 
 @pytest.fixture
 def stopped(tmp_path):
-    """A cluster that has counted to 1, and its first two machines, whose logs end alike: the heir last."""
+    """A cluster that has counted to 1, and its first two machines, whose logs end alike: the recovery source
+    last.
+    """
     with Machines(tmp_path, nodes=0) as cluster:
         count_up(cluster)
         # An entry that is not yet committed to the database would be written again from the log.
@@ -57,30 +59,30 @@ def damage(machine, sound, wrong):
 
 
 @pytest.mark.parametrize(
-    ("is_heir", "sound", "wrong"),
+    ("is_recovery_source", "sound", "wrong"),
     [(True, b"/counter", b"/cOunter"), (True, b"a value", b"a valuE"), (False, b"/counter", b"/cOunter")],
 )
-def test_the_ledger_resumes_from_the_host_without_the_wrong_bit(stopped, is_heir, sound, wrong):
-    cluster, other, heir = stopped
-    damage(heir if is_heir else other, sound, wrong)
-    start(other, heir, until="may have")
+def test_the_ledger_resumes_from_the_host_without_the_wrong_bit(stopped, is_recovery_source, sound, wrong):
+    cluster, other, recovery_source = stopped
+    damage(recovery_source if is_recovery_source else other, sound, wrong)
+    start(other, recovery_source, until="may have")
     resume(cluster)
     assert count_up(cluster) == 2
     assert asking(cluster, 0, lambda ledger: ledger.read("later")).value == b"a value"
 
 
 def test_hosts_that_cannot_tell_which_is_damaged_wait_for_a_third(stopped, tmp_path, monkeypatch):
-    cluster, other, heir = stopped
-    damage(heir, b"/counter", b"/cOunter")
+    cluster, other, recovery_source = stopped
+    damage(recovery_source, b"/counter", b"/cOunter")
     (tmp_path / "sitecustomize.py").write_text(LOG_BEGINS_LATER)
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-        start(other, heir, until="may have")
+        start(other, recovery_source, until="may have")
     with pytest.raises(ElasticError, match="another host's would show which is sound"):
         resume(cluster)
     start(cluster[2])
     assert count_up(cluster) == 2
-    eventually(lambda: (heir.data_dir / "etcd.old").exists())
+    eventually(lambda: (recovery_source.data_dir / "etcd.old").exists())
     assert [count for count, _ in counts(cluster)] == [2]
 
 
@@ -103,14 +105,14 @@ SOUND, WRONG = {2: (b"/a", 1), 3: (b"/b", 1)}, {2: (b"/A", 1), 3: (b"/b", 1)}
     ],
 )
 def test_a_third_database_decides_where_no_log_can(monkeypatch, tmp_path, mine, others, verdict):
-    class Fellows:
-        me = "heir"
+    class LedgerPeers:
+        me = "recovery_source"
 
         async def ask(self, name, request):
             return others[name] if isinstance(request, AskWrites) else False
 
     monkeypatch.setattr(etcd_database, "writes", lambda _: mine)
-    assert asyncio.run(vetting.verdict(tmp_path, Fellows(), range(len(others)))) is verdict
+    assert asyncio.run(source_checks.verdict(tmp_path, LedgerPeers(), range(len(others)))) is verdict
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -125,12 +127,12 @@ def test_lags_and_dropped_values_are_no_difference_and_a_wrong_last_write_is(see
     for _ in range(200):
         history = [(b"/%d" % draw.randrange(6), draw.randrange(3)) for _ in range(30)]
         whole, lagging = member(history, 30), member(history, draw.randint(0, 30))
-        assert not vetting.differences(whole, lagging) and not vetting.differences(lagging, whole)
+        assert not source_checks.differences(whole, lagging) and not source_checks.differences(lagging, whole)
         key, value = whole[
             at := draw.choice(list({key: at for at, (key, _) in sorted(whole.items())}.values()))
         ]
         wrong = whole | {at: draw.choice([(key + b"!", value), (key, value + 1)])}
-        assert at in vetting.differences(wrong, member(history, 30))
+        assert at in source_checks.differences(wrong, member(history, 30))
 
 
 def test_a_host_does_not_join_from_a_leader_with_a_wrong_bit(tmp_path):

@@ -7,8 +7,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.cluster.ledger import resuming
-from elastic_cp.cluster.ledger.fellows import Fellows
+from elastic_cp.cluster.ledger import restart_rules
+from elastic_cp.cluster.ledger.ledger_peers import LedgerPeers
 from tests.cluster.machines import Machines
 from tests.cluster.test_ledger_disks import kill, start
 from tests.cluster.test_machines import count_up
@@ -71,7 +71,7 @@ class Vouching(Story):
             for name, each in self.reports().items()
         }
         for name in sorted(self.up - self.voting):
-            if self.disks[name].logged and resuming.is_vouched_for(name, reports, len(self.names)):
+            if self.disks[name].logged and restart_rules.is_vouched_for(name, reports, len(self.names)):
                 self.voting.add(name)
                 self.met["vouched for"] += len(reports) < len(self.names)
         super().admit()
@@ -98,14 +98,16 @@ def test_one_does_if_a_word_on_an_earlier_wait_counts(monkeypatch):
 
 
 if __name__ == "__main__":  # A host that answers, and is too slow to look at the others until it is told to.
-    serving = Fellows.serving
+    serving = LedgerPeers.serving
 
-    async def late(fellows, reports):
-        return await serving(fellows, reports) if os.path.exists(os.environ["LOOKS_AFTER"]) else None
+    async def late(peers, reports):
+        return await serving(peers, reports) if os.path.exists(os.environ["LOOKS_AFTER"]) else None
 
     def held_back(rule):
         return lambda *arguments: os.path.exists(os.environ["LOOKS_AFTER"]) and rule(*arguments)
 
-    Fellows.serving = late
-    resuming.may_vote, resuming.is_vouched_for = map(held_back, (resuming.may_vote, resuming.is_vouched_for))
+    LedgerPeers.serving = late
+    restart_rules.may_vote, restart_rules.is_vouched_for = map(
+        held_back, (restart_rules.may_vote, restart_rules.is_vouched_for)
+    )
     runpy.run_module("tests.cluster.machines", run_name="__main__")

@@ -44,7 +44,7 @@ def parse():
     add("--local", action="store_true", help="a local cluster with SQLite, in place of etcd and TLS")
     add("--objects", action="store_true", help="inputs and half of the exports in a stand-in for S3")
     add("--datasets", action="store_true", help="datasets are changed and fitted beside the other jobs")
-    add("--zones", type=int, default=0, help="into which the machines are dealt")
+    add("--zones", type=int, default=0, help="into which the machines are assigned")
     add("--rows", action="store_true", help="relays and heads, however few the nodes")
     add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
     add("--most-seconds", type=float, default=1800, help="after which it stops waiting for cases")

@@ -489,8 +489,10 @@ def an_end_among_the_first_steps(story):
 @breaks("a fit converges only at rest")
 def convergence_while_the_loss_still_falls(story):
     for event in story.where("announced", job=story.job):
-        if gauge := event["report"]["gauge"]:
-            gauge["loss"] -= 0.01 * abs(gauge["null"] - gauge["loss"]) * event["sequence"]
+        if progress_estimate := event["report"]["progress_estimate"]:
+            progress_estimate["loss"] -= (
+                0.01 * abs(progress_estimate["null"] - progress_estimate["loss"]) * event["sequence"]
+            )
 
 
 @breaks("a fit converges only at rest")
@@ -500,9 +502,9 @@ def convergence_by_noisy_steps(story):
 
 
 @breaks("a fit converges only at rest")
-def convergence_without_a_gauge(story):
+def convergence_without_a_progress_estimate(story):
     for plan in (event["plan"] for event in story["sealed"] + story["work"] if event["plan"]):
-        plan["gauge"] = False
+        plan["progress_estimate"] = False
 
 
 @breaks("jobs start in order")

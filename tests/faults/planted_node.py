@@ -7,9 +7,9 @@ import os
 from msgspec.structs import replace
 
 from elastic_cp.cluster.processes import parent
-from elastic_cp.protocol.access.rendering import Render
+from elastic_cp.protocol.access.shard_renderer import Render
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
-from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.load import shuffle_steps
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.storage.messages import Located, Put
@@ -89,7 +89,7 @@ class KeptChunks(Node):
     """Keeps what it reads from the first epoch on."""
 
     def __init__(self, host):
-        shuffling.FAILURES_EXPECTED_AFTER = 0
+        shuffle_steps.FAILURES_EXPECTED_AFTER = 0
         super().__init__(host)
 
 

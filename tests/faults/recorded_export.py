@@ -5,7 +5,7 @@ import contextlib
 
 import elastic_cp
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.rendering import Render
+from elastic_cp.protocol.access.shard_renderer import Render
 from elastic_cp.protocol.core import registry as registry
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord

@@ -7,8 +7,8 @@ FAULTS_SLOW_EXPORT_S delays some exports, so that cleanup meets them. FAULTS_WID
 the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare nodes. With FAULTS_SAMPLE the
 search sees only so many entries, so that it leaves training as much to do as on a large tensor.
 A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more. FAULTS_LATE_S delays block 0.
-FAULTS_ROWS_A_NODE spreads a small tensor over the nodes without a grid, so that its ranges are dealt.
-FAULTS_ZONES deals the machines into so many zones.
+FAULTS_ROWS_A_NODE spreads a small tensor over the nodes without a grid, so that its ranges are assigned.
+FAULTS_ZONES assignments the machines into so many zones.
 """
 
 import asyncio
@@ -29,19 +29,19 @@ from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.search import samples
-from elastic_cp.protocol.access.rendering import Render
+from elastic_cp.protocol.access.shard_renderer import Render
+from elastic_cp.protocol.assignment import range_assignment
+from elastic_cp.protocol.assignment.messages import JoinRanges
 from elastic_cp.protocol.changes.messages import Rewrite
-from elastic_cp.protocol.core import packing, tree
 from elastic_cp.protocol.core import registry as registry
+from elastic_cp.protocol.core import stored_format, tree
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
-from elastic_cp.protocol.dealing import deal
-from elastic_cp.protocol.dealing.messages import JoinRanges
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.epochs.messages import Open
 from elastic_cp.protocol.jobs import upkeep
-from elastic_cp.protocol.load import gridding
+from elastic_cp.protocol.load import grid_choice
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import messages as m
@@ -140,7 +140,7 @@ class RecordedDisk(Wrapper):
             return
         content = {}
         if "-version/" in name:
-            shard = packing.unpack(packing.as_array(found), Shard)
+            shard = stored_format.unpack(stored_format.as_array(found), Shard)
             content = {"sketch": sketch(shard.rows), "sequences": shard.sequences}
         self._tap.write("stored", name=name, checksum=xxhash.xxh3_64_intdigest(found), **content)
 
@@ -281,11 +281,11 @@ class RecordedNode(Node):
             host = dataclasses.replace(host, me=replace(host.me, zone=zone_of(host.me.machine, zones)))
         self._tap = tap = Tap(host.me)
         tree.WIDEST = int(os.environ.get("FAULTS_WIDEST", tree.WIDEST))
-        gridding.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", gridding.NODES_A_SPARE))
+        grid_choice.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", grid_choice.NODES_A_SPARE))
         if entries := int(os.environ.get("FAULTS_SAMPLE", 0)):
             samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
         if rows := int(os.environ.get("FAULTS_ROWS_A_NODE", 0)):
-            allocation.ROWS_A_NODE, deal.LEAST_ENTRIES = rows, rows // 2
+            allocation.ROWS_A_NODE, range_assignment.LEAST_ENTRIES = rows, rows // 2
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
         self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)
@@ -329,7 +329,7 @@ class RecordedNode(Node):
             await self._hold_back(request)
         if isinstance(request, Render):
             await self._delay_some(request)
-        while isinstance(request, m.Serve) and request.dealt and request.epoch not in self._ranges:
+        while isinstance(request, m.Serve) and request.assigned and request.epoch not in self._ranges:
             await asyncio.sleep(0.01)  # The two are sent at once.
         self._record_request(request)
         if isinstance(request, Rewrite):
@@ -430,11 +430,11 @@ class RecordedNode(Node):
 
     def _cut(self, serve):
         """The stored blocks' private shards are numbered from the same place as the epoch's."""
-        if not serve.dealt:
+        if not serve.assigned:
             return {}
         (first,) = serve.sharding.layer_shards(0, serve.problem.slice_mode)
         ranges = self._ranges[serve.epoch]
-        return {serve.dealt.shard: [(first + each.block, each.start, each.stop) for each in ranges]}
+        return {serve.assigned.shard: [(first + each.block, each.start, each.stop) for each in ranges]}
 
     def _record_read(self, request, rows):
         # No step can change a shard before some block has read it.

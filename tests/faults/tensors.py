@@ -64,7 +64,7 @@ def make(kind, riders, week):
 
 
 def write(tensor, folder):
-    """Deals the entries out to several files, so that every file has a part of every block."""
+    """Assigns the entries out to several files, so that every file has a part of every block."""
     folder.mkdir(parents=True, exist_ok=True)
     table = pa.table(dict(zip(MODES, tensor["coordinates"].T, strict=True)) | {"value": tensor["values"]})
     for part in range(FILES):

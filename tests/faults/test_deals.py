@@ -1,4 +1,4 @@
-"""Ranges of the blocks are dealt among the nodes that are left or come back, and more fail meanwhile."""
+"""Ranges of the blocks are assigned among the nodes that are left or come back, and more fail meanwhile."""
 
 import pytest
 
@@ -6,9 +6,9 @@ from tests.faults import planted_node
 from tests.faults.checker.center import KEPT
 from tests.faults.record import Record
 from tests.faults.scenario import scenario
-from tests.faults.testbed import DEALING, until
+from tests.faults.testbed import REASSIGNING, until
 
-IN_A_DEAL, IN_A_SAVE = ("GetRange", "Recall"), ("ReadToSave", "ScoreWhole")
+IN_A_ASSIGNMENT, IN_A_SAVE = ("GetRange", "Recall"), ("ReadToSave", "ScoreWhole")
 
 
 def held_on_every_node(s, *, saves=False, **options):
@@ -19,7 +19,7 @@ def held_on_every_node(s, *, saves=False, **options):
 
 
 def findings_after_kills(folder, loss, points, *, saves_before=False):
-    with scenario(folder, environment=DEALING) as s:
+    with scenario(folder, environment=REASSIGNING) as s:
         job, machine = held_on_every_node(s, saves=saves_before, loss=loss)
         epoch = s.running(job)["epoch"]
         with s.bed.down([machine]):
@@ -33,7 +33,7 @@ def findings_after_kills(folder, loss, points, *, saves_before=False):
     return s.findings
 
 
-@pytest.mark.parametrize(("loss", "points"), [("poisson", IN_A_DEAL), ("negative-binomial", IN_A_SAVE)])
+@pytest.mark.parametrize(("loss", "points"), [("poisson", IN_A_ASSIGNMENT), ("negative-binomial", IN_A_SAVE)])
 def test_a_machine_goes_and_returns_and_nodes_are_killed_in_a_deal_or_its_save(tmp_path, loss, points):
     assert findings_after_kills(tmp_path, loss, points).checked[KEPT]
 
@@ -44,7 +44,7 @@ def test_nodes_are_killed_in_the_save_of_a_deal_that_follows_a_version(tmp_path)
 
 
 def test_rows_that_reach_other_slices_are_caught(tmp_path):
-    environment = DEALING | {"FAULTS_PLANT": "ShiftedRange"}
+    environment = REASSIGNING | {"FAULTS_PLANT": "ShiftedRange"}
     with scenario(tmp_path, 4, planted=True, entry=planted_node.ENTRY, environment=environment) as s:
         job, machine = held_on_every_node(s)
         with s.bed.down([machine]):

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 import uvloop
 
-from elastic_cp.cluster.ledger.operating import resume_ledger
+from elastic_cp.cluster.ledger.operator_commands import resume_ledger
 from tests.faults.scenario import scenario
 from tests.faults.testbed import SCRUBBING, until
 

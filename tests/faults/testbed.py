@@ -24,8 +24,8 @@ IN_ROWS = {"FAULTS_WIDEST": "2"}
 """That of a small cluster with the relays and heads of a large one."""
 WITH_SPARES = {"FAULTS_NODES_A_SPARE": "4"}
 """That of a small cluster whose jobs keep spare nodes, unless they are given a grid."""
-DEALING = {"FAULTS_ROWS_A_NODE": "2000"}
-"""That of one whose jobs are dealt in ranges after a loss, likewise."""
+REASSIGNING = {"FAULTS_ROWS_A_NODE": "2000"}
+"""That of one whose jobs are assigned in ranges after a loss, likewise."""
 LONG_FORM = SCRUBBING | WITH_SPARES | {"FAULTS_SLOW_EXPORT_S": "8", "FAULTS_WARM_PACE_S": "1"}
 
 

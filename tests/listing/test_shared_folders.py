@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from elastic_cp.cluster import declaring
+from elastic_cp.cluster import folder_declarations
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import folder_stamps
 from tests.listing.estate import DATA, MACHINES, link, shared, write
@@ -31,7 +31,7 @@ def test_old_files_under_every_bare_mount_point_are_not_the_input(estate, stampe
     if stamped_by == "a listing":
         estate.find(estate.server)
     else:
-        estate.declared = declaring.stamped(estate.declared)
+        estate.declared = folder_declarations.stamped(estate.declared)
     mend = estate.unmount(estate.server)
     write(estate.server / "a.csv")
     assert estate.waits(estate.server / pattern) and "is not mounted on m0, m1" in estate.found.why()

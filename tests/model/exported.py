@@ -2,16 +2,16 @@
 
 import numpy as np
 
-from elastic_cp.model.search import numbering
+from elastic_cp.model.search import component_numbers
 
 
 def renumbered(job):
     """The factors of a warm start, with their columns in the earlier result's order."""
     factors, tensor = job.factors(), job.tensor
     modes = [
-        numbering.Mode(np.nan_to_num(earlier), earlier, factors[mode], tensor.margins[mode])
+        component_numbers.Mode(np.nan_to_num(earlier), earlier, factors[mode], tensor.margins[mode])
         for mode, earlier in enumerate(job.earlier)
         if mode != tensor.slice_mode
     ]
-    order = numbering.kept_order(job.settings.rank, modes)
+    order = component_numbers.kept_order(job.settings.rank, modes)
     return [rows[:, order] for rows in factors]

@@ -257,7 +257,7 @@ class Job:
     def has_rested(self):
         """Whether it ended at rest. A log link on split slices then says STOPPED, and any other CONVERGED."""
         if loss_of(self.problem).log_link and not self.problem.has_private_slices:
-            return self.verdict is Verdict.STOPPED and self.controller._shows_rest()
+            return self.verdict is Verdict.STOPPED and self.controller._shows_convergence()
         return self.verdict is Verdict.CONVERGED
 
     def run(self, most_exchanges=1000):
@@ -280,7 +280,7 @@ class Job:
         def loss(index):
             factors, replica, mode = self.read(index), self.replicas[index], self.problem.slice_mode
             if refit and self.problem.is_private(mode):
-                plan = Plan(refit=True, gauge=False)
+                plan = Plan(refit=True, progress_estimate=False)
                 factors[mode] = self._make_replica(index).train(plan, factors, lambda: False)[0][mode].rows
             return replica.score(factors).loss
 

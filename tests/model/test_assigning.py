@@ -53,7 +53,7 @@ def test_no_count_is_lost_in_eight_modes(kind, alone):
 @pytest.mark.parametrize("long", [1 << 20, 100])
 def test_the_small_entries_of_a_long_mode_count_as_large_ones_do(monkeypatch, long):
     """A station has 300 cards of one kind and 100 of another, among a hundred million."""
-    monkeypatch.setattr("elastic_cp.model.training.dividing.LONG", long)
+    monkeypatch.setattr("elastic_cp.model.training.slice_division.LONG", long)
     cards = np.repeat(np.float32([[2e-8, 0], [0, 2e-8]]), [300, 100], axis=0)
     coords = np.column_stack([np.zeros(400, int), np.arange(400), np.zeros(400, int)])
     counts = assigned(coords, np.ones(400), [cards, np.ones((1, 2), np.float32)])

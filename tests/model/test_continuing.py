@@ -1,7 +1,7 @@
 import numpy as np
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search import continuing, samples
+from elastic_cp.model.search import continuation, samples
 from tests.model.inprocess import Partitioned, sample
 
 
@@ -13,18 +13,18 @@ def test_a_sampled_count_is_as_far_off_as_its_standard_error_says(monkeypatch):
         np.column_stack([np.arange(20_000), groups, groups]), taps, (20_000, 40, 40), (4, 1, 1)
     )
     problem, truth = tensor.problem(Settings(rank=40), warm=True), np.bincount(groups, taps)
-    earlier, orders = continuing.Earlier(tuple(truth), 1.0), [rows[0] for rows in tensor.rows[1:]]
+    earlier, orders = continuation.Earlier(tuple(truth), 1.0), [rows[0] for rows in tensor.rows[1:]]
     patterns = [np.eye(40, dtype=np.float32)[order] for order in orders]
 
     def count():
         (cuts,) = samples.counting_cuts(problem, False, [0])
         some = sample(tensor, problem, False, cuts)
-        term = continuing.counted(problem, earlier, some, [truth[order] for order in orders], patterns)
-        return np.array(continuing.judge(problem, earlier, [term])[:2])[:, :-1]
+        term = continuation.counted(problem, earlier, some, [truth[order] for order in orders], patterns)
+        return np.array(continuation.judge(problem, earlier, [term])[:2])[:, :-1]
 
     counts, errors = count()
     assert np.allclose(counts, truth, rtol=1e-3) and not errors.any()
-    for module in (samples, continuing):
+    for module in (samples, continuation):
         monkeypatch.setattr(module, "COUNTED", 1000)
     counts, errors = count()
     assert abs(counts / truth - 1).max() > 0.2
@@ -34,8 +34,8 @@ def test_a_sampled_count_is_as_far_off_as_its_standard_error_says(monkeypatch):
 def test_a_result_whose_components_are_one_spares_no_search():
     groups = np.arange(200) % 2
     tensor = Partitioned(np.column_stack([np.arange(200), groups]), np.ones(200), (200, 2), (1, 1))
-    problem, earlier = tensor.problem(Settings(rank=2), warm=True), continuing.Earlier((100, 100), -1e-3)
+    problem, earlier = tensor.problem(Settings(rank=2), warm=True), continuation.Earlier((100, 100), -1e-3)
     some = sample(tensor, problem, False, *samples.counting_cuts(problem, False, [0]))
     for rows, could_pay in ((np.eye(2), False), (np.full((2, 2), 0.5), True)):
-        term = continuing.counted(problem, earlier, some, [np.full(2, 100.0)], [rows.astype(np.float32)])
-        assert continuing.judge(problem, earlier, [term])[2] == could_pay
+        term = continuation.counted(problem, earlier, some, [np.full(2, 100.0)], [rows.astype(np.float32)])
+        assert continuation.judge(problem, earlier, [term])[2] == could_pay

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.control.controller import Memory, Stage
-from elastic_cp.model.exchange import Gauge, Report, Verdict
+from elastic_cp.model.exchange import ProgressEstimate, Report, Verdict
 from elastic_cp.model.problem import Problem, Settings, Totals
 from tests.model.inprocess import ToldController
 
@@ -28,7 +28,12 @@ def controller_for(memory=None, setbacks=0, shape=(1000, 10), **settings):
 
 def report(explained=1.0, quiet_group=1.0, **fields):
     groups = np.r_[1e-2 * quiet_group, np.ones(GROUPS - 1)] / GROUPS
-    return Report(entries=1000, gauge=Gauge(2 - explained, 2.0, groups), mass=np.ones(2), **fields)
+    return Report(
+        entries=1000,
+        progress_estimate=ProgressEstimate(2 - explained, 2.0, groups),
+        mass=np.ones(2),
+        **fields,
+    )
 
 
 def run(controller, report_at, steps=300, blocks=lambda step: range(BLOCKS)):
@@ -246,7 +251,7 @@ def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
 def test_a_last_refit_that_was_guessed_ends_the_fit_only_if_its_own_gauge_shows_rest(last_gain, verdict):
     controller, explained = controller_for(), 1 + np.cumsum([0, 1e-3, 1e-4, last_gain])
     run(controller, lambda step: report(explained[step]), steps=3)
-    assert controller.plan.final and controller.plan.gauge
+    assert controller.plan.final and controller.plan.progress_estimate
     assert not controller_for(controller.memory()).plan.final
     assert run(controller, lambda _: report(explained[3], stride=0.0), steps=1)[0] is verdict
     if verdict is Verdict.CONTINUE:

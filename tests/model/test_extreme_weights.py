@@ -5,7 +5,7 @@ import pytest
 
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.solvers.drowning import is_drowned
+from elastic_cp.model.solvers.dominance import is_drowned
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import events, fitted, full, partitioned
 from tests.model.test_magnitudes import fit_of

@@ -1,4 +1,6 @@
-"""Faint patterns are found under every loss with non-negative factors, with a ridge, and in a warm start."""
+"""Ill-conditioned patterns are found under every loss with non-negative factors, with a ridge, and in a warm
+start.
+"""
 
 import numpy as np
 import pytest
@@ -6,16 +8,16 @@ from scipy.optimize import nnls
 
 from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search import continuing, samples
-from elastic_cp.model.solvers import faint
+from elastic_cp.model.search import continuation, samples
+from elastic_cp.model.solvers import ill_conditioning
 from tests.model.inprocess import Job, sample, search
 from tests.model.planted import fitted, full, partitioned, planted
-from tests.model.test_magnitudes import faint_table, fit_of
+from tests.model.test_magnitudes import fit_of, ill_conditioned_table
 
 
 def table(mean=1e7, contrast=0.05):
     random = np.random.default_rng(0)
-    means = faint_table(random, mean, contrast)
+    means = ill_conditioned_table(random, mean, contrast)
     return means, random.poisson(means).astype(float)
 
 
@@ -76,11 +78,11 @@ def test_a_warm_start_counts_the_patterns_of_a_faint_table(rounding):
     m, null = full(job.factors()), full([data.sum(axis=axes)[:, None] for axes in ((1, 2), (0, 2), (0, 1))])
     gain = (data * np.log(m / (null / data.sum() ** 2)) - m + data).sum() / data.sum()
     weights = own.sum(axis=0, dtype=float)
-    earlier, problem = continuing.Earlier(tuple(weights), gain), job.tensor.problem(job.settings, warm=True)
+    earlier, problem = continuation.Earlier(tuple(weights), gain), job.tensor.problem(job.settings, warm=True)
     some = sample(job.tensor, problem, False, samples.counting_cuts(problem, False, [0])[0])
     shared = [rows * np.float32(1 - rounding) for rows in shared]
-    term = continuing.counted(problem, earlier, some, job.tensor.block_margins(0)[1:], shared)
-    counts, _, has_changed = continuing.judge(problem, earlier, [term])
+    term = continuation.counted(problem, earlier, some, job.tensor.block_margins(0)[1:], shared)
+    counts, _, has_changed = continuation.judge(problem, earlier, [term])
     assert term.gain / term.counts.sum() == pytest.approx(gain, rel=0.01) and not has_changed
     assert np.allclose(counts, [*weights, 0], rtol=0.01)
 
@@ -88,15 +90,15 @@ def test_a_warm_start_counts_the_patterns_of_a_faint_table(rounding):
 @pytest.mark.parametrize("refit", [False, True])
 @pytest.mark.parametrize(("seconds", "expected"), [(0.0, 4096), (None, 5000)])
 def test_newtons_steps_on_a_long_table_end_when_the_time_is_up(monkeypatch, refit, seconds, expected):
-    def counted(block, unit, rows, shared, steps, ridge, refitted=faint.refitted):
+    def counted(block, unit, rows, shared, steps, ridge, refitted=ill_conditioning.refitted):
         solved.append(len(rows))
         return refitted(block, unit, rows, shared, steps, ridge)
 
     data, solved = np.random.default_rng(0).poisson(1e6, (5000, 3, 2)).astype(float), []
     job = Job(partitioned(data, (1, 1, 1)), Settings(rank=32), searchers=0)
     monkeypatch.setattr("elastic_cp.model.training.budget.REFIT_GRACE_S", 0)
-    monkeypatch.setattr(faint, "refitted", counted)
-    plan = Plan(anew=True, refit=refit, gauge=False, seconds=seconds)
+    monkeypatch.setattr(ill_conditioning, "refitted", counted)
+    plan = Plan(anew=True, refit=refit, progress_estimate=False, seconds=seconds)
     _, report = job.replicas[0].train(plan, job.read(0), bool)
     assert sum(solved) == expected and report.finite
 
@@ -107,7 +109,7 @@ def test_pivoting_agrees_with_scipys_nonnegative_least_squares(rank, penalised):
     random = np.random.default_rng(0)
     design, targets = random.normal(size=(50 * rank, rank)), random.normal(0, 50 * rank, (6, rank))
     gram, penalties = design.T @ design, random.uniform(0, 50 * rank * penalised, (6, 1))
-    found = faint.nonnegative(gram, targets, np.ones((6, rank)), penalties if penalised else None)
+    found = ill_conditioning.nonnegative(gram, targets, np.ones((6, rank)), penalties if penalised else None)
     for row, target, penalty in zip(found, targets, penalties, strict=True):
         root = np.linalg.cholesky(gram + penalty * np.eye(rank))
         assert row == pytest.approx(nnls(root.T, np.linalg.solve(root, target))[0], abs=1e-5)

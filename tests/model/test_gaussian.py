@@ -6,7 +6,7 @@ import pytest
 from elastic_cp.model.control import controller
 from elastic_cp.model.exchange import Plan, Rule, Verdict
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search import sparing
+from elastic_cp.model.search import removal_costs
 from elastic_cp.model.solvers import squares as steps
 from tests.model.inprocess import Job
 from tests.model.planted import boxes, fitted, full, partitioned, planted
@@ -29,7 +29,7 @@ def test_one_of_three_components_on_two_patterns_is_spare():
     (a, d, g), (b, e, h), (c, _, i) = (rows.T for rows in patterns)
     # No two of the first three can merge, and each is larger than the fourth.
     tangle = [np.column_stack(each) for each in ([a, d, a + d, g], [b, e, b - e, h], [c, c, c, i])]
-    prices, members, mixtures = sparing.cheapest(grams_of(tangle), 4)
+    prices, members, mixtures = removal_costs.cheapest(grams_of(tangle), 4)
     assert members[0, 0] < 3 and members[1, 0] == 3
     change = np.square(full(handed_over(tangle, members[0], mixtures[:, 0])) - full(tangle)).sum()
     assert prices[0] == pytest.approx(change, abs=1e-6)
@@ -39,7 +39,7 @@ def test_one_of_three_components_on_two_patterns_is_spare():
 @pytest.mark.parametrize("strengths", [[2.0], [2.0, 0.0], [3.0, 1.0, 2.0]])
 def test_a_component_with_no_kin_costs_its_squares_and_leaves_the_others_alone(strengths):
     factors, _ = boxes(np.array(strengths))
-    prices, members, mixtures = sparing.cheapest(grams_of(factors), 1)
+    prices, members, mixtures = removal_costs.cheapest(grams_of(factors), 1)
     weakest = np.argmin(strengths)
     assert members[0, 0] == weakest
     assert prices[0] == pytest.approx(np.square(full([rows[:, [weakest]] for rows in factors])).sum())
@@ -95,7 +95,7 @@ def test_only_a_fit_that_is_at_rest_is_called_converged(ending, monkeypatch):
 
 def after_passes(job, passes):
     for _ in range(passes):
-        plan = Plan(gauge=False)
+        plan = Plan(progress_estimate=False)
         proposals = {n: each.train(plan, job.read(n), bool)[0] for n, each in enumerate(job.replicas)}
         job.center = job._merged(Rule(), proposals)
     return job

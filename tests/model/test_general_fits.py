@@ -184,17 +184,23 @@ def test_the_gauge_tells_the_loss_over_every_cell(name, listed, monkeypatch):
     monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
     _, data = planted("poisson", (150, 40, 20), 3, mean=0.15)
     job = Job(partitioned(data, (1, 2, 1)), Settings(rank=4, loss=name), searchers=0).run(20)
-    gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
+    progress_estimates = [
+        each.train(Plan(), job.read(n), bool)[1].progress_estimate for n, each in enumerate(job.replicas)
+    ]
     prior = sum(
         each._steps.prior_costs(each._working_copy(job.read(n))[0]).sum()
         for n, each in enumerate(job.replicas)
     )
-    gauged = sum(gauge.loss for gauge in gauges) * unit_of(job.problem) ** (loss_named(name).degree or 0)
-    assert gauged - prior == pytest.approx(
+    estimated = sum(progress_estimate.loss for progress_estimate in progress_estimates) * unit_of(
+        job.problem
+    ) ** (loss_named(name).degree or 0)
+    assert estimated - prior == pytest.approx(
         total_loss(name, data, job.factors()), rel=1e-5 if listed else 0.02
     )
-    for gauge in gauges:
-        assert gauge.groups.sum(axis=1) == pytest.approx(gauge.null - gauge.loss)
+    for progress_estimate in progress_estimates:
+        assert progress_estimate.groups.sum(axis=1) == pytest.approx(
+            progress_estimate.null - progress_estimate.loss
+        )
 
 
 def test_momentum_does_not_carry_the_scale_of_a_shared_column():

@@ -3,7 +3,7 @@ import tracemalloc
 import numpy as np
 
 from elastic_cp.model.block import Block
-from elastic_cp.model.search import grouping
+from elastic_cp.model.search import row_groups
 from elastic_cp.tensor.layout import needs
 
 
@@ -14,11 +14,11 @@ def test_grouping_a_long_mode_takes_no_more_than_the_estimate_counts():
     margins = [np.ones(labels)]
     tracemalloc.start()
     try:
-        grouping.Grouping(sample, margins, random)
+        row_groups.Grouping(sample, margins, random)
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    assert grouping.BYTES_PER_ROW / 1.5 < peak / labels <= grouping.BYTES_PER_ROW
+    assert row_groups.BYTES_PER_ROW / 1.5 < peak / labels <= row_groups.BYTES_PER_ROW
 
 
 def short_slices(slices):
@@ -28,11 +28,11 @@ def short_slices(slices):
 
 
 def test_grouping_many_short_slices_takes_no_more_than_the_estimate_counts(monkeypatch):
-    monkeypatch.setattr(grouping, "SLICES_AT_ONCE", 10_000, raising=False)
+    monkeypatch.setattr(row_groups, "SLICES_AT_ONCE", 10_000, raising=False)
     sample, margins = short_slices(200_000)
     tracemalloc.start()
     try:
-        grouping.Grouping(sample, margins, np.random.default_rng(0))
+        row_groups.Grouping(sample, margins, np.random.default_rng(0))
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
@@ -41,7 +41,7 @@ def test_grouping_many_short_slices_takes_no_more_than_the_estimate_counts(monke
 
 def test_runs_of_slices_give_the_same_directions(monkeypatch):
     sample, _ = short_slices(5000)
-    whole = grouping._embedded(sample, 0, 1000, np.random.default_rng(0))
-    monkeypatch.setattr(grouping, "SLICES_AT_ONCE", 700)
-    in_runs = grouping._embedded(sample, 0, 1000, np.random.default_rng(0))
+    whole = row_groups._embedded(sample, 0, 1000, np.random.default_rng(0))
+    monkeypatch.setattr(row_groups, "SLICES_AT_ONCE", 700)
+    in_runs = row_groups._embedded(sample, 0, 1000, np.random.default_rng(0))
     np.testing.assert_allclose(in_runs @ in_runs.T, whole @ whole.T, atol=1e-3)

@@ -83,7 +83,7 @@ def test_a_hurried_stand_in_gives_no_interval():
     assert interval(bounds, loss, [hurried]) is None
 
 
-def figure_and_truth_of_a_faint_table(seed, rank, mean=150, counts_rows=False):
+def figure_and_truth_of_a_ill_conditioned_table(seed, rank, mean=150, counts_rows=False):
     random, shape = np.random.default_rng(seed), (200, 24, 14)
     means = full([random.lognormal(0, 1.5, (n, 1)) * random.lognormal(0, 0.25, (n, 3)) for n in shape])
     seen = random.poisson(means := means * mean / means.mean())
@@ -104,19 +104,19 @@ def figure_and_truth_of_a_faint_table(seed, rank, mean=150, counts_rows=False):
 def test_a_faint_table_has_no_wrong_figure(rank):
     """The fits run on a counted clock, and one wrong figure of the four is enough."""
     for seed in (3, 2, 1, 206):
-        given, truth = figure_and_truth_of_a_faint_table(seed, rank)
+        given, truth = figure_and_truth_of_a_ill_conditioned_table(seed, rank)
         assert given[0] <= truth <= given[1]
 
 
 @pytest.mark.parametrize("counts_rows", [False, True])
 def test_a_table_of_large_counts_has_a_close_figure_whether_it_comes_as_rows_or_not(counts_rows):
-    given, truth = figure_and_truth_of_a_faint_table(3, 6, 2000, counts_rows)
+    given, truth = figure_and_truth_of_a_ill_conditioned_table(3, 6, 2000, counts_rows)
     assert holds(given, truth, 0.007)
 
 
 def test_counted_rows_have_no_wrong_figure_at_too_high_a_rank():
     for seed in (1, 2):
-        given, truth = figure_and_truth_of_a_faint_table(seed, 12, 5, counts_rows=True)
+        given, truth = figure_and_truth_of_a_ill_conditioned_table(seed, 12, 5, counts_rows=True)
         assert given[0] <= truth <= given[1]
 
 

@@ -6,7 +6,7 @@ import pytest
 from elastic_cp.model.exchange import Proposal, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers.robust import MaskedHuberSteps
-from elastic_cp.model.training.merging import merge_by_curvature, pack_share
+from elastic_cp.model.training.merge_rule import merge_by_curvature, pack_share
 from tests.model.inprocess import Job
 from tests.model.masked import with_mask
 from tests.model.planted import full

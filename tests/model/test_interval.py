@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.exchange import Baseline
-from elastic_cp.model.prediction import splitting
+from elastic_cp.model.prediction import holdout_split
 from elastic_cp.model.prediction.estimate import Estimate
 from elastic_cp.model.prediction.interval import HeldOut, interval, unbeaten
 from tests.model.planted import partitioned
@@ -91,5 +91,5 @@ def test_a_rank_that_fits_outliers_is_not_kept():
 
 
 def test_the_cells_held_out_of_a_full_slice_have_many_labels():
-    (block,) = partitioned(np.ones((1, 24, splitting.FOLDS)), (1, 1, 1)).blocks
-    assert all(len(set(at)) > 8 for at in splitting.one_of_each_slice(block, 0, False).cells[1:])
+    (block,) = partitioned(np.ones((1, 24, holdout_split.FOLDS)), (1, 1, 1)).blocks
+    assert all(len(set(at)) > 8 for at in holdout_split.one_of_each_slice(block, 0, False).cells[1:])

@@ -129,7 +129,7 @@ def test_the_gauge_gives_each_slices_loss(lanes, rank):
     for rows, place in zip(shared, block.indices.T, strict=True):
         model *= (rows / rows.sum(axis=0))[place]
     logs = np.bincount(slice_of_each_entry(block), block.values * np.log(model.sum(axis=1)), 4)
-    np.testing.assert_allclose(kernel.gauge(4), own.sum(axis=1) - logs, rtol=1e-5)
+    np.testing.assert_allclose(kernel.progress_estimate(4), own.sum(axis=1) - logs, rtol=1e-5)
 
 
 def test_entropies_of_pairs():
@@ -180,7 +180,7 @@ def test_threads_lose_no_count_and_change_no_result(lanes, sizes):
     for threads in (1, 5):
         kernel, counts = started(block, own, shared, lanes, Inner(3), batch=100_000, threads=threads)
         assert kernel.advance(len(block.values)) == len(block.values)
-        ending, losses = kernel.finish(), kernel.gauge(400)
+        ending, losses = kernel.finish(), kernel.progress_estimate(400)
         likelihood = kernel.log_likelihood(own, shared, 1e-10)
         found.append([counts, *ending.counts, *ending.averages, losses, likelihood])
     for alone, together in zip(*found, strict=True):

@@ -38,9 +38,11 @@ def test_huber_gauges_its_loss_whether_or_not_it_can_list_the_large_cells(monkey
     monkeypatch.setattr("elastic_cp.model.solvers.large_cells.WORK_PER_ENTRY", work)
     monkeypatch.setattr("elastic_cp.model.training.groups.FEW_SLICES", 0)  # Or its last steps list all cells.
     job = fitted(planted("poisson", (400, 40, 20), 3, mean=0.1)[1], (2, 1, 1), rank=3, loss="huber:0.5")
-    gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
+    progress_estimates = [
+        each.train(Plan(), job.read(n), bool)[1].progress_estimate for n, each in enumerate(job.replicas)
+    ]
     assert [each._steps.exact for each in job.replicas] == [bool(work)] * 2
-    loss, null = np.sum([(each.loss, each.null) for each in gauges], axis=0)
+    loss, null = np.sum([(each.loss, each.null) for each in progress_estimates], axis=0)
     assert 1 - loss / null == pytest.approx(job.fit(), abs=1e-4 if work else 0.01)
 
 

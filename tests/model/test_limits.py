@@ -57,7 +57,7 @@ def test_a_refit_makes_the_rounds_that_its_time_allows(clock, monkeypatch):
 
     def refit(seconds):
         proposals, report = replica.train(
-            Plan(refit=True, gauge=False, seconds=seconds), start, lambda: False
+            Plan(refit=True, progress_estimate=False, seconds=seconds), start, lambda: False
         )
         return report.seconds, replica.score([proposals[0].rows, *start[1:]]).loss
 
@@ -82,5 +82,5 @@ def test_a_log_links_last_refit_takes_no_more_memory_than_training():
 
     job = sparse_job(32)
     job.step()
-    training = peak_bytes(Plan(gauge=False, step=1 / 8))
-    assert peak_bytes(Plan(refit=True, final=True, gauge=False, seconds=0)) < 1.5 * training
+    training = peak_bytes(Plan(progress_estimate=False, step=1 / 8))
+    assert peak_bytes(Plan(refit=True, final=True, progress_estimate=False, seconds=0)) < 1.5 * training

@@ -9,7 +9,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.arithmetic import row_chances
 from elastic_cp.model.solvers.prior import LEAST_MARGIN, SHARP, Prior
-from elastic_cp.model.training import gauging
+from elastic_cp.model.training import progress_estimator
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import full, partitioned
 
@@ -96,7 +96,7 @@ def test_unlike_blocks_stay_where_one_block_rests():
 def test_tied_comes_to_rest_where_blocks_share_sparse_slices(monkeypatch):
     monkeypatch.setattr(steps, "LISTED_TENSOR_CELLS", 0)
     drawn = suite.riders(np.random.default_rng(0), 100, (20, 12), 2, 20, spread=0.5)
-    monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
+    monkeypatch.setattr(progress_estimator, "LEAST_LOG_DRAWS", 1 << 15)
     tied, usual = (
         fitted(drawn, (1, 2, 1), rank=3, loss="poisson-log", method=m) for m in ("tied", "elastic")
     )
@@ -106,7 +106,7 @@ def test_tied_comes_to_rest_where_blocks_share_sparse_slices(monkeypatch):
 @pytest.mark.parametrize("pooled", [0, 64], ids=["drawn", "whole"])
 def test_rank_1_comes_to_rest_on_sparse_noise(monkeypatch, pooled):
     monkeypatch.setattr(steps, "POOLED_PER_LISTED", pooled)
-    monkeypatch.setattr(gauging, "LEAST_LOG_DRAWS", 1 << 15)
+    monkeypatch.setattr(progress_estimator, "LEAST_LOG_DRAWS", 1 << 15)
     data = np.random.default_rng(0).poisson(0.02, (200, 50, 24)).astype(float)
     job = Job(partitioned(data, (1, 1, 1)), Settings(rank=1, loss="poisson-log"), entry_s=1e-5, searchers=0)
     assert confirmed(job, 200, 300).verdict is Verdict.CONVERGED

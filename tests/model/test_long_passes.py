@@ -9,7 +9,7 @@ from elastic_cp.model.control import controller
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.training import budget, estimating
+from elastic_cp.model.training import budget, pass_estimates
 from tests.model import masked
 from tests.model.inprocess import Job
 from tests.model.planted import full, partitioned
@@ -101,7 +101,7 @@ def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch, has_m
         seen = masked.weights(random, means.shape, (1, 2), 0.1, 0.1)
         this = masked.with_mask(random.poisson(means * seen), seen, (1, 2), (3, 1, 1))
     earlier = job_on(last).run(3).factors()
-    monkeypatch.setattr(controller, "NEAR_REST", 1e6)
+    monkeypatch.setattr(controller, "NEAR_CONVERGENCE", 1e6)
     for most in (3, 0):
         monkeypatch.setattr(controller, "MOST_ESTIMATES", most)
         jobs.append(job := Job(this, Settings(rank=5), earlier, entry_s=1e-5, searchers=0))
@@ -110,15 +110,15 @@ def test_estimated_passes_gain_what_real_ones_do(long_passes, monkeypatch, has_m
         assert job.controller.plan.estimated == bool(most)
         job.step()
     estimated, real = (fit_of_shared_rows(job) - before for job in jobs)
-    assert estimated > estimating.WORTH * real > 0
+    assert estimated > pass_estimates.WORTH * real > 0
     assert estimated == pytest.approx(real, rel=0.1)
     assert jobs[1].passes - jobs[0].passes == pytest.approx(
-        1 - estimating.sampled_part(job.problem), abs=0.02
+        1 - pass_estimates.sampled_part(job.problem), abs=0.02
     )
 
 
 def test_no_pass_is_estimated_from_few_slices(long_passes, monkeypatch):
-    monkeypatch.setattr(controller, "NEAR_REST", 1e6)
+    monkeypatch.setattr(controller, "NEAR_CONVERGENCE", 1e6)
     plans = plans_of(job_on(week(2), job_on(week(1)).run().factors()))
     assert not any(plan.anchor or plan.estimated for plan in plans)
 
@@ -144,7 +144,7 @@ def test_a_cold_fit_estimates_passes_but_does_not_rest_on_the_first(long_passes,
 def test_a_busy_slice_in_the_sample_does_not_stand_for_sixteen():
     busy, others = np.full((3, 2), 1e6, np.float32), np.full((3, 2), 1e4, np.float32)
     move = np.array([[1e4, -1e4], [-1e4, 1e4], [0, 0]], np.float32)
-    anchor = estimating.Anchor([busy + others], [busy + others / 16], 1 / 16)
+    anchor = pass_estimates.Anchor([busy + others], [busy + others / 16], 1 / 16)
     (estimate,) = anchor.estimate([busy + move + others / 16])
     assert estimate - (busy + others) == pytest.approx(move, abs=200)
 
@@ -156,7 +156,7 @@ def test_the_block_of_a_busy_slice_makes_real_passes(long_passes, monkeypatch, i
     counts[partitioned(counts, (1, 1, 1)).rows[0][0][-is_sampled]] = random.poisson(150, (8, 8))
     tensor, found = partitioned(counts.astype(float), (1, 1, 1)), []
     earlier = job_on(tensor).run(2).factors()
-    monkeypatch.setattr(controller, "NEAR_REST", 1e6)
+    monkeypatch.setattr(controller, "NEAR_CONVERGENCE", 1e6)
     for most in (3, 0):
         monkeypatch.setattr(controller, "MOST_ESTIMATES", most)
         job = Job(tensor, Settings(rank=5), earlier, entry_s=1e-5, searchers=0)

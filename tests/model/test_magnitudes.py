@@ -1,4 +1,6 @@
-"""A fit reaches its optimum whatever the unit, and however faint the patterns are beside the margins."""
+"""A fit reaches its optimum whatever the unit, and however ill-conditioned the patterns are beside the
+margins.
+"""
 
 import numpy as np
 import pytest
@@ -17,7 +19,7 @@ def boxes(random, sides):
     return full([np.eye(4).repeat(side, axis=0) * random.gamma(8, 1 / 8, (4 * side, 1)) for side in sides])
 
 
-def faint_table(random, mean, contrast, shape=(40, 10, 4), rank=3, skew=0.0):
+def ill_conditioned_table(random, mean, contrast, shape=(40, 10, 4), rank=3, skew=0.0):
     factors = [random.gamma(2, 1, (size, 1)) * random.lognormal(0, contrast, (size, rank)) for size in shape]
     factors[0] *= random.lognormal(0, skew, (shape[0], 1))
     return full(factors) * (mean / full(factors).mean())
@@ -65,13 +67,13 @@ def test_the_negative_binomial_loss_fits_large_counts(mean):
 @pytest.mark.parametrize("unit", [1, 1e-15])
 def test_poisson_finds_faint_patterns(mean, contrast, table, unit):
     random = np.random.default_rng(0)
-    means = faint_table(random, mean, contrast, **table)
+    means = ill_conditioned_table(random, mean, contrast, **table)
     assert_as_good_as_planted(unit * random.poisson(means).astype(float), unit * means, rank=3)
 
 
 def test_a_faint_table_under_another_loss_is_not_called_converged_far_from_its_optimum():
     random = np.random.default_rng(0)
-    means = faint_table(random, 1e7, 0.05)
+    means = ill_conditioned_table(random, 1e7, 0.05)
     data = random.poisson(means).astype(float)
     job = fitted(data, (3, 1, 1), most_exchanges=40, loss="beta", rank=3)
     assert job.verdict is Verdict.STOPPED or job.fit() > 0.99 * fit_of(job, data, means)
@@ -177,7 +179,7 @@ def test_huber_keeps_its_patterns_among_many_gross_outliers():
 
 def test_poisson_finds_patterns_that_float32_sums_would_hide():
     random = np.random.default_rng(0)
-    means = faint_table(random, 1e9, 0.02, (90, 35, 12), 5)
+    means = ill_conditioned_table(random, 1e9, 0.02, (90, 35, 12), 5)
     assert_as_good_as_planted(random.poisson(means).astype(float), means, rank=5)
 
 
@@ -188,4 +190,4 @@ def test_one_giant_slice_does_not_make_a_sparse_tensor_faint():
     data[300] = np.round(np.outer(data.sum(axis=(0, 2)), data.sum(axis=(0, 1))) * 10)
     tensor = partitioned(data, (1, 1, 1))
     replica = make_replica(tensor.problem(Settings(rank=4)), 0, tensor.blocks[0], tensor.block_margins(0))
-    assert not replica._is_faint
+    assert not replica._is_ill_conditioned

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.exchange import Proposal
-from elastic_cp.model.training import merging
+from elastic_cp.model.training import merge_rule
 
 BLOCKS, ROWS, RANK = 7, 20, 4
 
@@ -16,7 +16,7 @@ def proposal(rng, by_entry, scales, has_all):
     else:
         slices = rng.normal(1, 1, (10, RANK)) * scales
         curvature = slices.T @ slices
-    return Proposal(rows.astype(np.float32), merging.pack_share(1 / BLOCKS, curvature))
+    return Proposal(rows.astype(np.float32), merge_rule.pack_share(1 / BLOCKS, curvature))
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -27,9 +27,12 @@ def test_sums_of_sums_merge_as_their_terms_do(by_entry, seed):
     scales = 10 ** rng.uniform(-6, 6, RANK)
     center = (rng.gamma(1, 1, (ROWS, RANK)) / scales).astype(np.float32)
     terms = [proposal(rng, by_entry, scales, block > 3) for block in range(BLOCKS)]
-    (of_machine,) = merging.combined(terms[:3], by_entry)
-    (of_zone,) = merging.combined([of_machine, *terms[3:5]], by_entry)
-    merge, rate = merging.merge_by_entry if by_entry else merging.merge_by_curvature, rng.choice([0.5, 1])
+    (of_machine,) = merge_rule.combined(terms[:3], by_entry)
+    (of_zone,) = merge_rule.combined([of_machine, *terms[3:5]], by_entry)
+    merge, rate = (
+        merge_rule.merge_by_entry if by_entry else merge_rule.merge_by_curvature,
+        rng.choice([0.5, 1]),
+    )
     assert (
         np.abs((merge(center, [of_zone, *terms[5:]], rate) - merge(center, terms, rate)) * scales).max()
         < 1e-5

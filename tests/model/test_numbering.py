@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.search.numbering import Mode, kept_order
+from elastic_cp.model.search.component_numbers import Mode, kept_order
 
 
 def mode(earlier, now, new=slice(0)):

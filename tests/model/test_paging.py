@@ -104,7 +104,7 @@ def test_the_kernel_visits_the_same_slices_with_the_same_results(seed):
         kernel.start(shared, [np.ones(5)] * 2)
         kernel.set_steps(batch=1000, memory=0.5)
         visited = [(kernel.advance(entries), kernel.cursor) for entries in steps]
-        counts, losses = [counts.copy() for counts in kernel.finish().counts], kernel.gauge(200)
+        counts, losses = [counts.copy() for counts in kernel.finish().counts], kernel.progress_estimate(200)
         found.append([visited, *counts, losses, np.asarray(rows), kernel.log_likelihood(rows, shared, 1e-9)])
     for plain, other in zip(*found, strict=True):
         np.testing.assert_allclose(other, plain, rtol=1e-12)

@@ -66,8 +66,12 @@ def test_small_sparse_slices_are_summed_whole_and_gauged_in_passing(name):
     data = np.minimum(data, 1) if loss_named(name).binary else data
     job = fitted(data, (2, 1, 1), rank=5, loss=name, ridge=1e-30, most_exchanges=12)
     assert all(each._steps.exact for each in job.replicas)
-    gauges = [each.train(Plan(), job.read(n), bool)[1].gauge for n, each in enumerate(job.replicas)]
-    loss, null, saturated = np.sum([(each.loss, each.null, each.saturated) for each in gauges], axis=0)
+    progress_estimates = [
+        each.train(Plan(), job.read(n), bool)[1].progress_estimate for n, each in enumerate(job.replicas)
+    ]
+    loss, null, saturated = np.sum(
+        [(each.loss, each.null, each.saturated) for each in progress_estimates], axis=0
+    )
     assert (null - loss) / (null - saturated) == pytest.approx(job.fit(), abs=1e-3)
 
 
@@ -134,5 +138,5 @@ def test_exact_steps_of_two_blocks_do_not_swing():
     cells, values = events((100, 30, 60), [4000] * 2, spread=0.3)
     tensor = Partitioned(cells, values, (100, 30, 60), (2, 1, 1))
     job = Job(tensor, Settings(rank=6, loss="poisson-log"), entry_s=1e-5, searchers=1).run(80)
-    losses = [each.loss for each in job.controller._gauges.rounds]
-    assert np.diff(losses).max() < 1e-3 * job.controller._gauges.explained
+    losses = [each.loss for each in job.controller._progress_estimates.rounds]
+    assert np.diff(losses).max() < 1e-3 * job.controller._progress_estimates.explained

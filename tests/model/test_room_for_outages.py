@@ -8,7 +8,7 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.null_model import with_null_model
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.solvers.exposure import observed_shares
-from elastic_cp.protocol.epochs import budgeting
+from elastic_cp.protocol.epochs import memory_budget
 from elastic_cp.tensor.layout.grid import Grid
 from tests.tensor.test_long_keys import peak_bytes
 
@@ -24,6 +24,6 @@ def test_the_estimate_covers_the_observed_shares(cards, stations):
     problem = Problem(
         settings=Settings(rank=RANK), shape=SHAPE, grid=grid.counts, slice_mode=0, totals=totals
     )
-    plain, masked = (budgeting._memory(own, grid, problem) for own in (block, replace(block, mask=mask)))
+    plain, masked = (memory_budget._memory(own, grid, problem) for own in (block, replace(block, mask=mask)))
     factors = [np.ones((size, RANK), np.float32) for size in SHAPE]
     assert peak_bytes(lambda: observed_shares(mask, factors, [0, 1, 2])) < masked.fitting - plain.fitting

@@ -13,7 +13,7 @@ from elastic_cp.model.prediction.held_out import HoldingOut, held_out
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring import guides, zeros
 from elastic_cp.model.scoring.baseline import baseline
-from elastic_cp.model.training import scoring
+from elastic_cp.model.training import block_loss
 from tests.model.inprocess import Job, Partitioned
 from tests.model.test_scores import by_workers
 
@@ -26,7 +26,7 @@ def scattered(size):
 def test_training_goes_on_beside_two_scores(monkeypatch):
     job = Job(scattered(20), Settings(rank=2, loss="poisson-log"))
     replica, factors, begun, ended = job.replicas[0], job.read(0), threading.Barrier(3), threading.Event()
-    monkeypatch.setattr(scoring, "score", lambda *_: (begun.wait(60), ended.wait()))
+    monkeypatch.setattr(block_loss, "score", lambda *_: (begun.wait(60), ended.wait()))
     with ThreadPoolExecutor(3) as threads:
         for _ in range(2):
             threads.submit(replica.score, factors)

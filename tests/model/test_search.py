@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.problem import Problem, Settings, Totals
-from elastic_cp.model.search import continuing, samples, tournament
+from elastic_cp.model.search import continuation, samples, tournament
 from elastic_cp.model.search.agglomeration import merged_down
 from elastic_cp.model.search.samples import Cut
 from tests.model.counts import draw_counts, draw_factors
@@ -186,7 +186,7 @@ def test_few_searchers_go_on_for_longer_on_a_large_tensor_and_many_do_not(search
 
 @pytest.mark.parametrize(("counts", "kept"), [((), False), ((90.0, 60.0), False), ((90.0, 20.0), True)])
 def test_any_better_model_replaces_an_earlier_result_that_has_lost_a_pattern(counts, kept):
-    earlier = continuing.score_to_beat(1.0, continuing.Earlier((5.0, 5.0), 1.0), counts)
+    earlier = continuation.score_to_beat(1.0, continuation.Earlier((5.0, 5.0), 1.0), counts)
     assert bool(judged([1.001] + [0.9] * 7, earlier=earlier)[1]) == kept
 
 

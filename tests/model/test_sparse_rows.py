@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.sparse_rows import without_zeros
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.train.owner import Shard, StoredShard
 from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.labelling.labels import Labels
@@ -22,7 +22,7 @@ def test_a_stored_shard_is_read_back_bit_for_bit(rank):
     rows = {0: mostly_zeros(rank), 1: np.ones((4, rank), np.float32), 2: np.ones((0, rank), np.float32)}
     rows[0][:4, -1] = -0.0, np.nan, np.inf, 1e-45
     stored = StoredShard.of(Shard(rows, {3: 7}))
-    back = packing.unpack(packing.pack(stored), Shard)
+    back = stored_format.unpack(stored_format.pack(stored), Shard)
     assert list(stored.sparse) == [0] and back.sequences == {3: 7}
     for mode, own in rows.items():
         assert (back.rows[mode].shape, back.rows[mode].tobytes()) == (own.shape, own.tobytes())

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.prediction import splitting
+from elastic_cp.model.prediction import holdout_split
 from elastic_cp.model.training.slice_rows import cells_of
 from tests.model.inprocess import Partitioned
 
@@ -20,16 +20,16 @@ def dense(block):
 
 
 def test_a_block_with_its_zeros_lists_every_cell_once(block):
-    listed = splitting.with_zeros(block)
-    assert splitting.is_full(listed) and np.array_equal(dense(listed), dense(block))
+    listed = holdout_split.with_zeros(block)
+    assert holdout_split.is_full(listed) and np.array_equal(dense(listed), dense(block))
 
 
 @pytest.mark.parametrize("are_events", [False, True])
 def test_a_fold_is_its_part_and_is_gone_from_the_rest(block, are_events):
     held_once = np.zeros(block.sizes)
-    for number in range(splitting.FOLDS):
-        held = splitting.fold(block, number, are_events)
-        rest = dense(splitting.without(block, held))
+    for number in range(holdout_split.FOLDS):
+        held = holdout_split.fold(block, number, are_events)
+        rest = dense(holdout_split.without(block, held))
         rest[tuple(held.cells)] += held.x
         held_once[tuple(held.cells)] += held.x
         assert np.array_equal(rest, dense(block))
@@ -39,6 +39,6 @@ def test_a_fold_is_its_part_and_is_gone_from_the_rest(block, are_events):
 
 @pytest.mark.parametrize("are_events", [False, True])
 def test_what_is_held_of_a_slice_stands_for_all_of_it(block, are_events):
-    held, values = splitting.one_of_each_slice(block, 0, are_events), dense(block)
+    held, values = holdout_split.one_of_each_slice(block, 0, are_events), dense(block)
     sizes = (values if are_events else values > 0).sum(axis=(1, 2))
     assert np.allclose(np.bincount(held.cells[0], held.stands_for, len(sizes)), sizes)

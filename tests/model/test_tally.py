@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from elastic_cp.model.control.tally import Tallier, Tally, add_gauges
-from elastic_cp.model.exchange import Gauge, Report
+from elastic_cp.model.control.tally import Tallier, Tally, add_progress_estimates
+from elastic_cp.model.exchange import ProgressEstimate, Report
 
 BLOCKS = 20
 
@@ -20,15 +20,19 @@ def test_the_sums_follow_every_blocks_latest_gauge(seed):
                 entries=int(draw.integers(100)),
                 precise=draw.random() < 0.95,
                 drowned=draw.random() < 0.05,
-                gauge=Gauge(*draw.normal(size=2), draw.normal(size=(2, 3))) if draw.random() < 0.7 else None,
+                progress_estimate=ProgressEstimate(*draw.normal(size=2), draw.normal(size=(2, 3)))
+                if draw.random() < 0.7
+                else None,
                 mass=draw.random(4),
             )
             for block in draw.choice(BLOCKS, draw.integers(4, BLOCKS), replace=False)
         }
         terms = [talliers[block]({block: report}) for block, report in reports.items()]
         tally = Tally.add([Tally.add(terms[start::3]) for start in range(3)])
-        latest |= {block: report.gauge for block, report in reports.items() if report.gauge}
-        total = add_gauges([total, tally.change])
+        latest |= {
+            block: report.progress_estimate for block, report in reports.items() if report.progress_estimate
+        }
+        total = add_progress_estimates([total, tally.change])
 
         assert tally.work == {block: (r.entries, r.entries) for block, r in reports.items()}
         assert tally.longest_s == max(report.seconds for report in reports.values())
@@ -46,6 +50,9 @@ def test_one_odd_block_does_not_move_what_is_typical():
 
 @pytest.mark.parametrize("turns", [(5, 5, 5, 5), (5, 3, 5, 1), (1, 3, 5, 5), (3, 3, 1, 4)])
 def test_late_gauges_are_told_apart_in_sums_of_sums(turns):
-    one = [Tallier()({b: Report(turn=turn, gauge=Gauge(2.0**b, 0))}) for b, turn in enumerate(turns)]
+    one = [
+        Tallier()({b: Report(turn=turn, progress_estimate=ProgressEstimate(2.0**b, 0))})
+        for b, turn in enumerate(turns)
+    ]
     past = Tally.add([Tally.add(one[:2]), Tally.add(one[2:])]).before(5)
     assert (past.loss if past else 0) == sum(2**block for block, turn in enumerate(turns) if turn < 5)

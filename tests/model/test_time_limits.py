@@ -87,7 +87,7 @@ def test_a_log_links_pass_does_not_work_through_every_label_for_each_pool(monkey
     job = Job(tensor((12_800, 10_000, 24), 40_000), Settings(rank=2, loss="poisson-log"), searchers=0)
     sizes, zeros, samplers = [], libraries.aligned_zeros, counted(monkeypatch, Sampler)
     monkeypatch.setattr(libraries, "aligned_zeros", lambda *shape: sizes.append(shape[0]) or zeros(*shape))
-    job.replicas[0].train(Plan(gauge=False), job.read(0), bool)
+    job.replicas[0].train(Plan(progress_estimate=False), job.read(0), bool)
     assert len(samplers) == 1 and 0 < sizes.count(10_000) < 100
 
 
@@ -105,7 +105,7 @@ def test_a_log_links_refit_that_is_out_of_time_does_not_finish_its_first_round(m
     job = Job(tensor((12_800, 10_000, 24), 40_000), Settings(rank=2, loss="poisson-log"), searchers=0)
     monkeypatch.setattr("elastic_cp.model.training.budget.REFIT_GRACE_S", 0)
     (rows, *shared), pools = job.read(0), counted(monkeypatch, Pool)
-    plan = Plan(refit=True, final=final, gauge=False, seconds=0.0)
+    plan = Plan(refit=True, final=final, progress_estimate=False, seconds=0.0)
     proposals, report = job.replicas[0].train(plan, [rows * final, *shared], bool)
     assert len(pools) < 30 and report.finite and proposals[0].rows.any(axis=1).all()
 

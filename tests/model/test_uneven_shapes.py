@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search import grouping, samples, tournament
+from elastic_cp.model.search import row_groups, samples, tournament
 from elastic_cp.synthetic.neighbourhoods import Neighbourhoods
 from elastic_cp.synthetic.weeks import COLUMNS
 from tests.model.counts import cosines
@@ -90,8 +90,8 @@ def test_rows_that_the_same_slices_use_are_tied_and_their_counts_are_kept():
     tensor, _ = planted(one_each(8000, [1] * 10, 64), [areas / 100, *patterns((24,), 10, 1.0)])
     order = tensor.rows[1][0]
     margins = [tensor.margins[mode][tensor.rows[mode][0]] for mode in (1, 2)]
-    rows = grouping.Grouping(tensor.blocks[0], margins, np.random.default_rng(0))
-    assert rows.sample.sizes[1] == len(rows.margins[0]) <= grouping.GROUPS and rows.sample.sizes[2] == 24
+    rows = row_groups.Grouping(tensor.blocks[0], margins, np.random.default_rng(0))
+    assert rows.sample.sizes[1] == len(rows.margins[0]) <= row_groups.GROUPS and rows.sample.sizes[2] == 24
     assert rows.sample.starts[-1] == len(rows.sample.values) < len(tensor.blocks[0].values)
     counts = [(areas[order] * margins[0][:, None]).astype(np.float32), margins[1][:, None]]
     np.testing.assert_allclose(rows.spread(rows.summed(counts))[0], counts[0], rtol=1e-4)
@@ -108,5 +108,5 @@ def test_a_search_beats_one_that_ties_no_rows_where_most_rows_are_quiet(monkeypa
         return Job(tensor, Settings(rank=24), entry_s=1e-6, searchers=6).run().fit()
 
     tied = fit()
-    monkeypatch.setattr(grouping, "GROUPS", 3000)
+    monkeypatch.setattr(row_groups, "GROUPS", 3000)
     assert tied > gain * fit()

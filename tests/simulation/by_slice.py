@@ -15,7 +15,7 @@ from elastic_cp.model.block import run_of_slices
 from elastic_cp.model.exchange import Proposal, Report, Score
 from elastic_cp.model.search import samples
 from elastic_cp.model.training.momentum import Momentum
-from elastic_cp.protocol.dealing import deal, holdings
+from elastic_cp.protocol.assignment import holdings, range_assignment
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.tensor.layout import grid
 from tests.simulation import counting
@@ -26,14 +26,14 @@ SLICES = {mark: number for number, mark in enumerate(MARKS[0].values())}
 _BLOCK_NUMERICS = counting.numerics
 
 
-def dealing(world):
-    """Lets the world's tiny jobs deal ranges."""
+def reassigning(world):
+    """Lets the world's tiny jobs assignment ranges."""
     world.center = SliceChecker(world.random("serials"), world.complain)
     world.checker = SliceRecordChecker(world.center, world.written, world.complain, lambda: world.now)
     world.limits += [
         (counting, "RANK", 1 + len(SLICES)),
         (counting, "numerics", functools.partial(_numerics, world)),
-        (deal, "LEAST_ENTRIES", 10),
+        (range_assignment, "LEAST_ENTRIES", 10),
         (holdings, "HANDING_S_AN_ENTRY", 0.01),
         (samples, "ALIKE", 1e9),
         (allocation, "ROWS_PER_SMALLEST_BLOCK", 30),

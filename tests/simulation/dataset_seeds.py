@@ -7,7 +7,7 @@ from datetime import timedelta
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access.datasets import delete_dataset
-from elastic_cp.protocol.jobs import balancing
+from elastic_cp.protocol.jobs import rebalancer
 from tests.simulation import feeds, seeds, users
 from tests.simulation.dataset_users import Taps
 from tests.simulation.faults import Faults
@@ -49,7 +49,7 @@ def make_world(seed, log=None):
         world, world.random("feed").randrange(feeds.FEEDS), has_filter=seed % seeds.ZONED_FROM in FILTERED
     )
     if seed % 2:
-        world.limits.append((balancing, "CALM_S", 0.0))
+        world.limits.append((rebalancer, "CALM_S", 0.0))
     return world
 
 

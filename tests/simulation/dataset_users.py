@@ -8,15 +8,15 @@ import numpy as np
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.datasets import dataset_record, delete_dataset
 from elastic_cp.protocol.access.windows import until_whole
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import Change
 from elastic_cp.protocol.core.label_files import Lists
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.windows.parts import Cancelled, span_of_index
 from elastic_cp.tensor.days.calendar import day_of
-from elastic_cp.tensor.input import files, reading
+from elastic_cp.tensor.input import batch_reader, files
 from elastic_cp.tensor.source import Filter, InputOptions
-from elastic_cp.tensor.stored import erasures, precedence, schemas, unlisting
+from elastic_cp.tensor.stored import erasures, filter_erasure, precedence, schemas
 from elastic_cp.tensor.stored.batches import batches
 from elastic_cp.tensor.stored.lost_rows import LostRows
 from elastic_cp.tensor.stored.window import Holding, Question
@@ -26,7 +26,7 @@ from tests.simulation.checkers.changes import ChangeChecker
 from tests.simulation.feeds import feeds
 from tests.simulation.stored_datasets import NAME
 
-_read_piece = reading.read_piece
+_read_piece = batch_reader.read_piece
 _batches = functools.cache(lambda *arguments: list(_read_piece(*arguments)))
 
 NO_RIDER = "7654321987"
@@ -48,7 +48,7 @@ class Taps:
         world.watchers.append(self.checker)
         world.checker.tensor_of_dataset = self.checker.tensor_of
         world.limits += [
-            (reading, "read_piece", lambda *arguments: (each for each in _batches(*arguments))),
+            (batch_reader, "read_piece", lambda *arguments: (each for each in _batches(*arguments))),
             (secrets, "token_bytes", world.random("salts").randbytes),
         ]
 
@@ -70,7 +70,7 @@ class Taps:
         salt = (record := await dataset_record(control, NAME)).salt
         if self.hidden:
             stored = (await until_whole(control, record, 30)).options
-            options["unlisted"] = unlisting.digests({"rider": labels}, stored, salt)
+            options["unlisted"] = filter_erasure.digests({"rider": labels}, stored, salt)
         erases = (("rider", erasures.digests(labels, salt)),)
         self._world.labels.secrets.add(erases[0][1])
         self.checker.erasures[self._world.counts["jobs"] + 1] = riders
@@ -123,7 +123,7 @@ class Taps:
 
     def _unsettled(self):
         if (record := self.record) and (
-            record.retired or record.claimed_by or record.is_purging or record.has_struck_rows
+            record.retired or record.claimed_by or record.is_purging or record.has_tombstoned_rows
         ):
             return "cleanup: the dataset has retired files, a claim or a pending erasure"
         return None
@@ -141,7 +141,9 @@ class Taps:
             else None
         )
         for own in record.lost_files if record else ():
-            lost = packing.unpack(packing.as_array(self._world.written[own.file.name][0].data), LostRows)
+            lost = stored_format.unpack(
+                stored_format.as_array(self._world.written[own.file.name][0].data), LostRows
+            )
             if riders.has_tags(lost.tags["rider"]).any() or lost.days.min() < day_of(contents.before):
                 self._world.complain(f"D4: {own.file.name} still has the hash of an erased or dropped row")
 
@@ -149,15 +151,15 @@ class Taps:
 def stored_rows(world, record, tiles, *, with_cancelled=True):
     data, cancelled = world.written[tiles.file.name][0].data, np.empty(0, np.int64)
     if tiles.cancelled and not with_cancelled:
-        listed = packing.as_array(world.written[tiles.cancelled.name][0].data)
-        cancelled = packing.unpack(listed, Cancelled).rows()
+        listed = stored_format.as_array(world.written[tiles.cancelled.name][0].data)
+        cancelled = stored_format.unpack(listed, Cancelled).rows()
     given = InputOptions.for_new_job({"modes": ("rider", "station", "time:date")})
     options = precedence.options_of_job(NAME, given, Lists().put_in(record.options), record.schema)
     holding = Holding(NAME, record.schema, record.long_mode, record.options.day_starts_s)
     question = Question(holding, schemas.for_job(NAME, record.schema, options), options, "poisson")
 
     def read(span):
-        return packing.as_array(data[span.offset :][: sum(span.sizes)])
+        return stored_format.as_array(data[span.offset :][: sum(span.sizes)])
 
     for batch in batches(read, span_of_index(tiles), cancelled, question, 0):
         yield from zip(*(column.to_pylist() for column in batch.labels), strict=True)

@@ -5,7 +5,7 @@ import contextlib
 
 import elastic_cp.protocol.node  # noqa: F401 (It defines the requests.)
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.core.ports import Request
 from tests.simulation import inputs
 from tests.simulation.network import Weather

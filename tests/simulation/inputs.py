@@ -18,7 +18,7 @@ import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input import access, files, folder_stamps, reading
+from elastic_cp.tensor.input import access, batch_reader, files, folder_stamps
 from elastic_cp.tensor.source import Batch
 
 MODES = ("rider", "station", "fare")
@@ -79,9 +79,9 @@ def real_path(name, content):
     return str(path)
 
 
-_real_list_share, _real_read_piece = files.list_share, reading.read_piece
+_real_list_share, _real_read_piece = files.list_share, batch_reader.read_piece
 _listed = functools.cache(lambda patterns: _real_list_share(patterns, None, str, slice(None))[1])
-_schema = functools.cache(reading.read_schema)
+_schema = functools.cache(batch_reader.read_schema)
 _batches = functools.cache(lambda *arguments: list(_real_read_piece(*arguments)))
 
 
@@ -155,7 +155,11 @@ def seen_through(mtime_shift, hangs, look, fails):
         mock.patch.object(files, "list_share", list_share),
         mock.patch.object(files, "unchanged", unchanged),
         mock.patch.object(folder_stamps, "look", stamp_of),
-        mock.patch.object(reading, "read_schema", lambda file, options: _schema(original(file), options)),
-        mock.patch.object(reading, "read_piece", lambda file, *rest: _cut(_batches(original(file), *rest))),
+        mock.patch.object(
+            batch_reader, "read_schema", lambda file, options: _schema(original(file), options)
+        ),
+        mock.patch.object(
+            batch_reader, "read_piece", lambda file, *rest: _cut(_batches(original(file), *rest))
+        ),
     ):
         yield

@@ -6,7 +6,7 @@ import contextlib
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import mesh, tree
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import gridding, shuffler, shuffling
+from elastic_cp.protocol.load import grid_choice, shuffle_steps, shuffler
 from elastic_cp.protocol.search import teams
 from elastic_cp.protocol.train import routes
 from tests.simulation import inputs, users
@@ -26,7 +26,7 @@ SMALL_TEAMS = [(allocation, "SMALLEST_TEAM", 2), (teams, "SMALLEST_TEAM", 2)]
 
 
 def is_subtle(seed):
-    """Such seeds have more kinds of faults, and some have more machines than one node has keepers."""
+    """Such seeds have more kinds of faults, and some have more machines than one node has replica holders."""
     return seed % 3 == 0
 
 
@@ -56,9 +56,9 @@ def make_world(seed, log=None):
     if seed % 7 in (1, 4):
         world.limits += narrow_tree(2 if seed % 7 == 1 else 3)
     if seed % 11 < 3:
-        world.limits.append((shuffling, "FAILURES_EXPECTED_AFTER", seed % 11))
+        world.limits.append((shuffle_steps, "FAILURES_EXPECTED_AFTER", seed % 11))
     if seed % 13 < 3:
-        world.limits.append((gridding, "NODES_A_SPARE", 3))
+        world.limits.append((grid_choice, "NODES_A_SPARE", 3))
     if seed % 5 == 4 and len(world.places) > 6:
         world.limits += SMALL_TEAMS
     if seed % CROWDED_FROM >= ZONED_FROM and not world.one_host:

@@ -54,11 +54,11 @@ async def begin(world, weeks=2):
     job = await idle_job(world, Change(dataset=NAME))
     record = await world.control.registry.update_dataset(NAME, lambda old: old.claimed(Epoch(job, 0)))
     members, files = [place.member for place in world.places if place.process], []
-    keepers, workers = placement.keepers(members), homes.in_order(members, members)
+    replica_holders, workers = placement.replica_holders(members), homes.in_order(members, members)
     for week in range(weeks):
         for index, worker in enumerate(workers):
             name = f"{record.claim_folder}/{week}-{index}"
-            holders = [worker, *keepers[worker.id]][: placement.copy_count(members)]
+            holders = [worker, *replica_holders[worker.id]][: placement.copy_count(members)]
             for platter in (world.place(each.id).platter for each in holders):
                 platter.sync(platter.put(name, name.encode()))
             stored = Stored(

@@ -17,19 +17,19 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.changes import compaction, rewriter, writing
+from elastic_cp.protocol.changes import compaction, rewriter, write_steps
 from elastic_cp.protocol.core import bounds, codec, placement, registry
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.epochs.allocation import Lessons
-from elastic_cp.protocol.load import gridding, opening
+from elastic_cp.protocol.load import grid_choice, open_steps
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.windows import extent, progress, versions
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
-from elastic_cp.tensor.stored import erasures, rewriting, rows
+from elastic_cp.tensor.stored import erasures, range_rewrite, rows
 from elastic_cp.tensor.stored.columns import stored_form, week_of
 
 MACHINES, CORES, NODE_BYTES = 512, 16, 2 * 10**9
@@ -124,7 +124,7 @@ class Leader:
 
 def range_count(files, rows, lost_files=()):
     view = Leader(change=Change(dataset="taps"))
-    return gridding.place_ranges(view, SCHEMA, 0, files, rows, lost_files).blocks
+    return grid_choice.place_ranges(view, SCHEMA, 0, files, rows, lost_files).blocks
 
 
 def files_of_one_range(count):
@@ -139,7 +139,7 @@ def files_of_one_range(count):
         for back in range(min(night, LATE_DAYS) + 1):
             by_week[(night - back) // 7] += int(ROWS_A_NIGHT / count * (LATE_SHARE / 2**back if back else 1))
         for week, total in by_week.items():
-            parts = math.ceil(total * ROW_BYTES / rewriting.file_bytes(night * ROWS_A_NIGHT, held_bytes))
+            parts = math.ceil(total * ROW_BYTES / range_rewrite.file_bytes(night * ROWS_A_NIGHT, held_bytes))
             for part in range(parts):
                 file = Named(str(night), Stored(0, total * ROW_BYTES // parts, ()))
                 ends, day = (high * part // parts, high * (part + 1) // parts), MONDAY + 7 * week
@@ -154,7 +154,7 @@ def year():
 
 def year_on(nodes, dataset_id):
     draw, count = random.Random(0), range_count((), ROWS_A_NIGHT)
-    keepers, files = placement.keepers(nodes), []
+    replica_holders, files = placement.replica_holders(nodes), []
     folders = [f"{dataset_id}/{night:010d}-{draw.getrandbits(32):08x}" for night in range(NIGHTS)]
 
     def about(number):
@@ -163,7 +163,7 @@ def year_on(nodes, dataset_id):
     for number, own in enumerate(files_of_one_range(count)):
         for block in range(count):
             home, (low, _) = draw.choice(nodes), rows.bounds(block, count)
-            holders = (home.id, *(node.id for node in keepers[home.id][:2]))
+            holders = (home.id, *(node.id for node in replica_holders[home.id][:2]))
             folder, size = folders[int(own.file.name)], about(own.file.stored.size)
             name = f"{folder}/{week_of(own.first_day)}-{block}-{number % 4}"
             listed = Named(
@@ -221,13 +221,13 @@ def test_the_bytes_and_the_longest_step_of_an_add(year, monkeypatch):
     digests = random.Random(0).randbytes(3 * erasures.DIGEST.itemsize * ERASED)
 
     async def add():
-        grid = gridding.place_ranges(view, SCHEMA, 0, year.tile_files, year.rows)
+        grid = grid_choice.place_ranges(view, SCHEMA, 0, year.tile_files, year.rows)
         form, ranks = (
             stored_form(SCHEMA, 0, grid.blocks, MACHINES, ROWS_A_NIGHT),
             np.arange(NIGHTS * MACHINES),
         )
-        plan = rewriting.Plan(form, np.arange(MACHINES), ranks, None, {"card": digests}, b"")
-        await writing.write(view, year, plan, with_erased=(), matches=True)
+        plan = range_rewrite.Plan(form, np.arange(MACHINES), ranks, None, {"card": digests}, b"")
+        await write_steps.write(view, year, plan, with_erased=(), matches=True)
 
     view.run(add)
     assert view.sent_bytes < MOST_BYTES and view.longest_step < MOST_LINES
@@ -239,8 +239,8 @@ def test_those_of_a_fit_of_every_day_on_all_nodes(year, monkeypatch):
 
     async def load():
         inputs = await versions._located(view, listed)
-        grid = gridding.place_ranges(view, SCHEMA, 0, year.tile_files, year.rows)
-        await opening.open_blocks(view, inputs, grid, range(grid.blocks))
+        grid = grid_choice.place_ranges(view, SCHEMA, 0, year.tile_files, year.rows)
+        await open_steps.open_blocks(view, inputs, grid, range(grid.blocks))
         return grid.blocks
 
     assert view.run(load) == len(NODES)

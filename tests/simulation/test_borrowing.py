@@ -2,7 +2,7 @@
 
 import pytest
 
-from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.load import shuffle_steps
 from elastic_cp.protocol.load.notes import Notes
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.input import stamps
@@ -61,7 +61,7 @@ async def rewrite_a_lent_file(world):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(stamps, "stamp", lambda _: (1, 1, int(lent.done())))
         record = await finished(world, await users.submit(world, exchanges=2))
-    assert 0 < record.rereads < shuffling.MOST_REREADS, "the change went unseen"
+    assert 0 < record.rereads < shuffle_steps.MOST_REREADS, "the change went unseen"
 
 
 def test_a_lent_file_that_is_written_to_is_read_again():

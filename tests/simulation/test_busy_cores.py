@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.client.api.job import look_at
-from elastic_cp.protocol.nodes.crowding import LONGEST_EXCUSE_S
+from elastic_cp.protocol.nodes.busy_cores import LONGEST_EXCUSE_S
 from tests.simulation.checkers import Violation
 from tests.simulation.scenarios import followers, play, stalled, training
 from tests.simulation.world import World

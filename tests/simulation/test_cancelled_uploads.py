@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.access.uploading import Uploader
+from elastic_cp.protocol.access.uploader import Uploader
 from tests.simulation.test_datasets import play
 
 

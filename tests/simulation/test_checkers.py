@@ -14,11 +14,11 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import store
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train import live_center
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train import resuming
 from elastic_cp.protocol.train.owner import Owner, by_mode
 from elastic_cp.protocol.train.relay import Relay
-from elastic_cp.protocol.train.serving import Serving
+from elastic_cp.protocol.train.shard_server import Serving
 from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.tensor.blocks.draft import Draft
@@ -127,9 +127,13 @@ def test_a_relay_that_hands_out_the_rows_of_an_earlier_step(plant):
 
 def test_a_version_saved_on_one_machine(plant):
     @plant(Store, "save")
-    async def here_twice(save, own, name, value, keepers, *rest):
+    async def here_twice(save, own, name, value, replica_holders, *rest):
         return await save(
-            own, name, value, [store.Keeper.of(own._host.me)] if "version" in name else keepers, *rest
+            own,
+            name,
+            value,
+            [store.ReplicaHolder.of(own._host.me)] if "version" in name else replica_holders,
+            *rest,
         )
 
     @plant(NewFiles, "_short")
@@ -185,7 +189,7 @@ def test_a_recovery_from_an_older_version(plant):
     def without_a_write(go_on, view, _):
         pass
 
-    @plant(resuming, "is_newer")
+    @plant(live_center, "is_newer")
     def nothing_in_memory(*_):
         return False
 
@@ -251,10 +255,10 @@ def test_a_save_before_the_lost_private_rows_are_refitted(plant):
 
 
 def test_shards_that_are_resumed_from_different_steps(plant):
-    @plant(resuming, "_sources")
+    @plant(live_center, "_sources")
     def one_from_the_slowest(sources, view, shards, alike):
         holders = [
-            resuming.Holder(node, *each)
+            live_center.Holder(node, *each)
             for node in view.opened
             for each in view.opened[node].positions.items()
         ]
@@ -264,7 +268,7 @@ def test_shards_that_are_resumed_from_different_steps(plant):
 
 
 def test_a_resumption_from_rows_that_are_older_than_the_latest_version(plant):
-    @plant(resuming, "is_newer")
+    @plant(live_center, "is_newer")
     def the_older(is_newer, position, record):
         return position.step < record.latest.step
 

@@ -8,10 +8,10 @@ from unittest import mock
 
 import pytest
 
-from elastic_cp.protocol.load import gridding, resending, shuffler
+from elastic_cp.protocol.load import grid_choice, retransmission, shuffler
 from elastic_cp.tensor.scatter.receipts import Receipts, Stretch, Unsent, owed
 from tests.simulation import inputs, users
-from tests.simulation.by_slice import dealing
+from tests.simulation.by_slice import reassigning
 from tests.simulation.checkers import Violation
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import finished, followers, play, request, training
@@ -20,8 +20,8 @@ from tests.simulation.world import World
 
 
 def fine_world(seed):
-    world = dealing(World(seed, 5))
-    world.limits += [(gridding, "FINE_BLOCK_ROWS", 12), (shuffler, "SPLIT_ROWS", 1)]
+    world = reassigning(World(seed, 5))
+    world.limits += [(grid_choice, "FINE_BLOCK_ROWS", 12), (shuffler, "SPLIT_ROWS", 1)]
     return world
 
 
@@ -69,7 +69,7 @@ def test_only_a_lost_nodes_pieces_are_read_again_and_its_blocks_are_built_on_sev
 
 
 def test_chunks_of_one_piece_that_are_sent_again_in_any_order(plant):
-    @plant(resending.Resending, "_resend")
+    @plant(retransmission.Resending, "_resend")
     async def unordered(resend, self, split, blocks, earlier, arrival):
         await asyncio.sleep(0.1 * (not earlier))
         await resend(self, split, blocks, [], arrival)
@@ -116,10 +116,10 @@ def test_what_is_sent_again_and_what_is_read_again_complete_every_block_once(see
             own.enter(split)
     kept = [split for _ in range(3) for split in splits() if draw.random() < 0.8]
     draw.shuffle(kept)
-    resent, unread = resending.plan_resending(owed(pieces, receipts), dict(enumerate(kept)))
+    resent, unread = retransmission.plan_resending(owed(pieces, receipts), dict(enumerate(kept)))
     assert all(receipts[block].enter(kept[at]) for at, blocks in resent for block in blocks)
     assert unread == sorted(owed(pieces, receipts))
-    assert not resending.plan_resending(unread, dict(enumerate(kept)))[0]
+    assert not retransmission.plan_resending(unread, dict(enumerate(kept)))[0]
 
 
 @pytest.mark.parametrize(("read_s", "blocks"), [(0.0, 2), (5.0, 4)])
@@ -143,4 +143,4 @@ def test_a_large_fit_leaves_a_stopping_machine_only_if_it_does_not_end_soon(exch
         record = await finished(world, job)
         assert record.epoch == epoch + moves and not any(event.kind == "failure" for event in record.events)
 
-    play(story, dealing(World(0, 5)))
+    play(story, reassigning(World(0, 5)))

@@ -7,13 +7,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core.placement import keepers
+from elastic_cp.protocol.core.placement import replica_holders
 from elastic_cp.protocol.core.zones import ledger_notes
 from tests.simulation.test_placement import cluster
 
 
 def triples(nodes, known=()):
-    kept_by = keepers(nodes, known)
+    kept_by = replica_holders(nodes, known)
     return [(node, *kept_by[node.id][:2]) for node in nodes]
 
 
@@ -45,7 +45,7 @@ def test_copies_and_stand_ins_lie_outside_any_one_zone(seed):
     zones = ["a", "b", *draw.choices(["a", "b", "c", ""], weights, k=count - 2)]
     draw.shuffle(zones)
     nodes = [replace(node, zone=zones[int(node.machine)]) for node in cluster(count, draw.randint(1, 3))]
-    kept_by = keepers(nodes)
+    kept_by = replica_holders(nodes)
     for node in nodes:
         everyone = [node, *kept_by[node.id]]
         assert len({each.machine for each in everyone}) == len(everyone) >= min(count, 6)

@@ -6,7 +6,7 @@ from datetime import date
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.datasets import delete_dataset
-from elastic_cp.protocol.changes import identity, ordering
+from elastic_cp.protocol.changes import file_order, identity
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Source
@@ -97,7 +97,7 @@ def calls_after_a_move(count):
         digests = {own.file.path: own.file.fingerprint for own in listing.to_hash()[0]}
         listing.pair(listing.copies(digests, {}))
         moved = identity.relocated(added, listing.recognized(digests, {}))
-        assert ordering.ranks(moved).tolist() == list(range(count))
+        assert file_order.ranks(moved).tolist() == list(range(count))
     assert [own.file for own in moved] == [file("new", hour) for hour in range(count)]
     return sum(own.callcount for own in profile.getstats())
 

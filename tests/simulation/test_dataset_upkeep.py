@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import dataset_states, delete_dataset
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
 from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.datasets import Pin
-from elastic_cp.protocol.core.packing import as_array
 from elastic_cp.protocol.core.ports import Entry
+from elastic_cp.protocol.core.stored_format import as_array
 from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.storage.messages import Copy, DropSpares, Located, MarkSpares, Put
 from tests.simulation import users

@@ -10,7 +10,7 @@ from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.changes import claims, notes
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.durability import NewFiles
-from elastic_cp.protocol.jobs import balancing, purging
+from elastic_cp.protocol.jobs import purger, rebalancer
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.days.calendar import date_of
@@ -192,9 +192,9 @@ def assert_caught(message, story=change_it_in_every_way, zones="----"):
 
 def test_a_file_that_is_saved_on_one_machine(plant):
     @plant(Store, "save_bytes")
-    async def at_home(save, own, name, data, keepers, copies, scope):
+    async def at_home(save, own, name, data, replica_holders, copies, scope):
         me = own._host.me
-        selves = [replace(each, address=me.address, incarnation=me.incarnation) for each in keepers]
+        selves = [replace(each, address=me.address, incarnation=me.incarnation) for each in replica_holders]
         return await save(own, name, data, selves, copies, scope)
 
     assert_caught("D1: .* never durable on two machines")
@@ -202,8 +202,8 @@ def test_a_file_that_is_saved_on_one_machine(plant):
 
 def test_a_file_that_is_saved_in_one_zone(plant):
     @plant(Store, "save_bytes")
-    async def nearby(save, own, name, data, keepers, copies, scope):
-        near = [replace(each, zone="other") for each in keepers if each.zone == own._host.me.zone]
+    async def nearby(save, own, name, data, replica_holders, copies, scope):
+        near = [replace(each, zone="other") for each in replica_holders if each.zone == own._host.me.zone]
         return await save(own, name, data, near, 2, scope)
 
     @plant(NewFiles, "_short")
@@ -222,7 +222,7 @@ def test_a_change_that_is_confirmed_without_its_commit(plant):
 
 
 def test_a_sweep_that_takes_the_files_of_an_open_claim(plant):
-    @plant(purging, "_litter")
+    @plant(purger, "_litter")
     def greedy(litter, record, *rest):
         return litter(replace(record, claimed_by=None), *rest)
 
@@ -230,7 +230,7 @@ def test_a_sweep_that_takes_the_files_of_an_open_claim(plant):
 
 
 def test_a_move_that_makes_no_copy(plant):
-    @plant(balancing.Balancing, "_copy")
+    @plant(rebalancer.Balancing, "_copy")
     async def skipped(_, own, batch, lanes):
         return batch
 
@@ -238,7 +238,7 @@ def test_a_move_that_makes_no_copy(plant):
 
 
 def test_a_pin_that_is_not_heeded(plant):
-    @plant(purging, "pinning")
+    @plant(purger, "pinning")
     def none(*_):
         return []
 
@@ -270,7 +270,7 @@ def test_an_erasure_that_later_adds_forget(plant):
 
 
 def test_an_erasure_that_waits_for_no_absent_machine(plant):
-    @plant(purging.Purging, "_sweep")
+    @plant(purger.Purging, "_sweep")
     async def hasty(sweep, own, name):
         outcome = await sweep(own, name)
         await own._catalog.update_dataset(name, lambda old: replace(old, unpurged=()))

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.nodes.membership import FLAKY_LOSSES, SET_ASIDE_S
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import Stalled
-from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.access import export_files
 from tests.simulation import users
 from tests.simulation.scenarios import finished, scenario
 
@@ -14,10 +14,10 @@ from tests.simulation.scenarios import finished, scenario
 async def test_an_export_waits_for_the_ledger_until_its_stall_timeout(world):
     await finished(world, job := await users.submit(world, exchanges=2))
     world.ledger.timeout_chance, began = 1.0, world.now
-    destination = exporting.Destination(lambda *_: asyncio.sleep(0))
-    patient = asyncio.ensure_future(exporting.export(world.control, job, None, destination, 600))
+    destination = export_files.Destination(lambda *_: asyncio.sleep(0))
+    patient = asyncio.ensure_future(export_files.export(world.control, job, None, destination, 600))
     with pytest.raises(Stalled, match="ledger"):
-        await exporting.export(world.control, job, None, destination, 70)
+        await export_files.export(world.control, job, None, destination, 70)
     assert world.now - began >= 70
     world.ledger.timeout_chance = 0.0
     assert (await patient).converged

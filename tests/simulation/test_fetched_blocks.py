@@ -12,11 +12,11 @@ from elastic_cp.client.unknown import read_unknown
 from elastic_cp.model.block import Block
 from elastic_cp.model.mask import Mask
 from elastic_cp.model.paging.pool import Pool
-from elastic_cp.protocol.core import codec, packing
+from elastic_cp.protocol.core import codec, stored_format
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.tasks import Signal
 from elastic_cp.protocol.epochs.session import HeldBlock, Span
-from elastic_cp.protocol.load.keeping import Keeping
+from elastic_cp.protocol.load.block_store import Keeping
 from elastic_cp.protocol.load.messages import FetchBlocks, SaveBlock
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.tensor.source import InputOptions
@@ -58,8 +58,8 @@ async def stored_and_fetched(held, files):
         pool=Pool(),
         copies_put_off=Signal(),
         threads=SimpleNamespace(quick=at_once, compute=at_once),
-        save=lambda _, value: at_once(lambda: packing.pack(value)),
-        store=SimpleNamespace(load=lambda data, kind: at_once(lambda: packing.unpack(data, kind))),
+        save=lambda _, value: at_once(lambda: stored_format.pack(value)),
+        store=SimpleNamespace(load=lambda data, kind: at_once(lambda: stored_format.unpack(data, kind))),
     )
     keeping, epoch = Keeping(session), Epoch("job", 1)
     saved = await keeping.save_block(SaveBlock(epoch, "blocks", 0, 0, tuple(range(files))))

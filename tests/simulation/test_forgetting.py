@@ -3,7 +3,7 @@
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play
 from tests.simulation.world import World

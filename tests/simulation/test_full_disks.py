@@ -42,7 +42,7 @@ def test_a_small_job_whose_own_disks_fill_saves_on_other_machines():
 
 @pytest.mark.parametrize("moment", ["Prepare", "RunTrial", "SaveShards"])
 def test_copies_reach_the_only_two_disks_of_many_that_have_room(moment):
-    """Most nodes have neither among their usual keepers."""
+    """Most nodes have neither among their usual replica holders."""
 
     async def story(world):
         job = await users.submit(world, grid=(4, 2, 1))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.overview import delete_job, unended_jobs
-from elastic_cp.protocol.core import consenting
+from elastic_cp.protocol.core import loss_consent
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.ports import Entry, Refused
 from elastic_cp.protocol.core.registry import encode
@@ -53,7 +53,7 @@ async def outage(world, seconds):
 async def consent(world):
     """As `cluster resume --lose-history` does."""
     registry = world.control.registry
-    await consenting.give(registry, is_loss_known=bool((await registry.rollback()).lost))
+    await loss_consent.give(registry, is_loss_known=bool((await registry.rollback()).lost))
 
 
 async def lose_a_finished_fit(world, but=(), meanwhile=lambda: None):

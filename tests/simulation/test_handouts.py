@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.protocol.changes import compaction
-from elastic_cp.protocol.core import codec, forwarding
+from elastic_cp.protocol.core import codec, tree_calls
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.records import JobRecord, Source, Upload
@@ -82,7 +82,7 @@ def test_random_faults_break_no_promise_if_every_value_is_passed_on(monkeypatch,
 def test_requests_that_are_made_of_the_same_objects_are_encoded_once(monkeypatch):
     encoded, fields = [], (Epoch("job", 1), 1, np.zeros(8, np.uint8), [])
     monkeypatch.setattr(codec, "dumps", encoded.append)
-    forwarding._encoded([((str(node),), handouts.PassOn(*fields)) for node in range(100)])
+    tree_calls._encoded([((str(node),), handouts.PassOn(*fields)) for node in range(100)])
     assert len(encoded) == 1
 
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.access import exporting, finding, rendering
+from elastic_cp.protocol.access import export_files, input_discovery, shard_renderer
 from elastic_cp.protocol.core.watchdog import Overdue, Watchdog
 from elastic_cp.protocol.listing import reads
 from elastic_cp.protocol.listing.messages import ListInputs
@@ -107,10 +107,10 @@ async def test_a_client_does_not_take_a_listing_that_hangs_for_an_empty_one(worl
     world.input_holders = [["m1"]] * inputs.FILE_COUNT
     mend = world.mounts.hang(["m1"])
     nodes, listing = await world.control.nodes(), ListInputs((inputs.folder(),))
-    assert (await finding.find(world.control, nodes, listing)).unknown == ["m1"]
+    assert (await input_discovery.find(world.control, nodes, listing)).unknown == ["m1"]
     mend()
     await asyncio.sleep(1)
-    assert len((await finding.find(world.control, nodes, listing)).whole()) == inputs.FILE_COUNT
+    assert len((await input_discovery.find(world.control, nodes, listing)).whole()) == inputs.FILE_COUNT
 
 
 @scenario(one_host=True)
@@ -225,15 +225,17 @@ def test_an_export_gets_round_a_node_whose_view_of_the_result_folder_hangs(monke
     async def story(world):
         job = (await finished(world, await users.submit(world))).id
         for allowed_s in (NOTICED_S, 1):
-            began, destination = world.now, exporting.Destination(write, staging=f"{inputs.top()}/result")
+            began, destination = world.now, export_files.Destination(write, staging=f"{inputs.top()}/result")
             files.clear()
-            world.checker.exported(job, await exporting.export(world.control, job, None, destination), files)
+            world.checker.exported(
+                job, await export_files.export(world.control, job, None, destination), files
+            )
             assert waiting and world.now - began < allowed_s
         hung.clear()
         for end in waiting:
             end()
 
-    monkeypatch.setattr(rendering, "write_staged", write_staged)
+    monkeypatch.setattr(shard_renderer, "write_staged", write_staged)
     play(story, world)
 
 

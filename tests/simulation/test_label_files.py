@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from elastic_cp.protocol.access import label_files as reading
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.access.uploading import Uploader
+from elastic_cp.protocol.access.uploader import Uploader
 from elastic_cp.protocol.access.windows import with_lists
-from elastic_cp.protocol.core import label_files, packing, registry
+from elastic_cp.protocol.core import label_files, registry, stored_format
 from elastic_cp.protocol.core.records import HOLD_S, Inputs, JobRecord
 from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.messages import Put
@@ -227,7 +227,7 @@ async def as_an_earlier_release_left_it(world, taps):
     await asyncio.sleep(10)
 
     def content(name, kind):
-        return label_files.unpack(packing.as_array(bytes(world.written[name][0].data)), kind)
+        return label_files.unpack(stored_format.as_array(bytes(world.written[name][0].data)), kind)
 
     options = content(taps.record.lists.name, label_files.Lists).put_in(taps.record.options)
     values = {f"datasets/{NAME}": replace(taps.record, lists=None, options=options)}

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.jobs import upkeep
 from tests.simulation.scenarios import followers, holders, request, scenario

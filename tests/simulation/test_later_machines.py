@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from tests.simulation import users
 from tests.simulation.scenarios import finished, play
 from tests.simulation.test_partly_shared import leave_two_without

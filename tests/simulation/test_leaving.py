@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.placement import copysets
 from elastic_cp.protocol.core.records import Roster

@@ -6,7 +6,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.load import lending, shuffler, shuffling
+from elastic_cp.protocol.load import shared_chunks, shuffle_steps, shuffler
 from elastic_cp.tensor.scatter.arenas import Arena, Loan
 from tests.simulation import users
 from tests.simulation.network import Weather
@@ -19,9 +19,9 @@ pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="only Linux has 
 
 @pytest.fixture(autouse=True)
 def _every_batch_is_lent_and_then_overwritten(monkeypatch, plant):
-    monkeypatch.setattr(lending, "FEWEST_LENT_ROWS", 0)
+    monkeypatch.setattr(shared_chunks, "FEWEST_LENT_ROWS", 0)
     monkeypatch.setattr(shuffler, "SPLIT_ROWS", 1)
-    monkeypatch.setattr(shuffling, "FAILURES_EXPECTED_AFTER", 100)
+    monkeypatch.setattr(shuffle_steps, "FAILURES_EXPECTED_AFTER", 100)
 
     @plant(Arena, "clear")
     def overwritten(clear, arena):

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.load import shuffler, shuffling
+from elastic_cp.protocol.load import shuffle_steps, shuffler
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage import inventory
@@ -127,7 +127,7 @@ def test_a_load_ends_although_no_epoch_lasts_for_half_of_it(seed):
 @pytest.fixture
 def _slow_reading(monkeypatch):
     monkeypatch.setattr(membership, "FLAKY_LOSSES", 1000)
-    monkeypatch.setattr(shuffling, "BUNDLES_IN_FLIGHT", 1)
+    monkeypatch.setattr(shuffle_steps, "BUNDLES_IN_FLIGHT", 1)
 
 
 async def lose_a_block_in_every_reading(world):
@@ -296,7 +296,7 @@ def test_rows_that_an_epochs_end_drops_after_their_receipt(plant):
 
 
 def test_a_begun_piece_that_is_sent_again_from_its_start(plant):
-    @plant(shuffling, "owed")
+    @plant(shuffle_steps, "owed")
     def from_the_start(owed, *arguments):
         return (each._replace(start=0) for each in owed(*arguments))
 
@@ -305,7 +305,7 @@ def test_a_begun_piece_that_is_sent_again_from_its_start(plant):
 
 @pytest.mark.usefixtures("_slow_reading")
 def test_a_load_whose_readers_keep_nothing(monkeypatch):
-    monkeypatch.setattr(shuffling, "FAILURES_EXPECTED_AFTER", 1000)
+    monkeypatch.setattr(shuffle_steps, "FAILURES_EXPECTED_AFTER", 1000)
     with pytest.raises(AssertionError, match="never ends"):
         play(lose_a_block_in_every_reading, World(0, BLOCKS))
 
@@ -320,7 +320,7 @@ def test_a_reader_that_keeps_the_receipts_without_the_rows(plant):
 
 
 def test_a_begun_piece_that_is_taken_for_whole(plant):
-    @plant(shuffling, "owed")
+    @plant(shuffle_steps, "owed")
     def only_the_unread(owed, *arguments):
         return (each for each in owed(*arguments) if not each.start)
 
@@ -357,7 +357,7 @@ def test_a_block_whose_copies_are_all_spoilt_is_rebuilt_from_the_input(flaw):
 def test_senders_wait_only_for_a_block_that_is_far_behind_whose_node_then_reads_no_more(plant, monkeypatch):
     monkeypatch.setattr(shuffler, "ABSORB_BYTES", least := 100)
     monkeypatch.setattr(shuffler, "MOST_WAITING_ABSORBS", 4)
-    monkeypatch.setattr(shuffling, "BUNDLE_ROWS", 1)
+    monkeypatch.setattr(shuffle_steps, "BUNDLE_ROWS", 1)
     after_chunks, after_bundles = [], []
 
     def backlogs(node):

@@ -6,8 +6,8 @@ import itertools
 import pytest
 
 from elastic_cp.errors import Stalled
-from elastic_cp.protocol.access.uploading import Uploader
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.access.uploader import Uploader
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.core.tasks import now
 from tests.simulation.scenarios import holders, play
@@ -43,7 +43,7 @@ def test_a_file_arrives_whole_although_no_connection_carries_all_of_it(seed, res
     async def story(world):
         link, content = Breaking(world), world.random("file").randbytes(FILE_BYTES)
         uploader = Uploader("job", link, world.control.nodes)
-        sending = asyncio.create_task(uploader._send(NAME, packing.as_array(content)))
+        sending = asyncio.create_task(uploader._send(NAME, stored_format.as_array(content)))
         await asyncio.sleep(20)
         for place in world.places * restarts:
             place.kill()
@@ -85,7 +85,7 @@ def send_through_outages(shares):
         await world.control.until_assembled()
         uploader = Uploader("job", Outages(world, shares), world.control.nodes, stall_timeout_s=20)
         async with asyncio.timeout(3600):
-            await uploader._send(NAME, packing.as_array(bytes(FILE_BYTES)))
+            await uploader._send(NAME, stored_format.as_array(bytes(FILE_BYTES)))
         assert [len(place.platter.files.pop(NAME).data) for place in world.places] == [FILE_BYTES] * 2
 
     play(story, World(0, 2))

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.train import restoring
+from elastic_cp.protocol.train import epoch_start
 from elastic_cp.protocol.train.versions import Versions
 from tests.simulation import users
 from tests.simulation.checkers import Violation
@@ -49,7 +49,7 @@ def test_a_worse_end_without_a_note_is_caught(plant):
 
 
 def test_a_worse_end_without_a_stall_that_names_the_version_is_caught(plant):
-    @plant(restoring, "_loss")
+    @plant(epoch_start, "_loss")
     def name_no_version(loss, view, folder, what):
         return loss(view, folder, "a part of shard" if what.startswith("version") else what)
 

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.access import finding
+from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.listing.messages import ListInputs
 from elastic_cp.protocol.load import room
@@ -195,7 +195,7 @@ def test_a_machine_that_has_never_joined_is_waited_for():
 async def test_a_sum_does_not_trust_a_list_of_nodes_that_lacks_some_of_the_roster(world):
     world.input_holders = [[place.machine] for place in world.places]
     nodes = (await world.control.nodes())[:2]
-    found = await finding.find(world.control, nodes, ListInputs((inputs.folder(),)))
+    found = await input_discovery.find(world.control, nodes, ListInputs((inputs.folder(),)))
     assert found.whole() is None and len(found.unknown) == 2
 
 

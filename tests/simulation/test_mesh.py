@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import arrange
-from elastic_cp.protocol.core.placement import keepers
-from elastic_cp.protocol.load import loading
-from elastic_cp.protocol.search import searching
+from elastic_cp.protocol.core.placement import replica_holders
+from elastic_cp.protocol.load import load_steps
+from elastic_cp.protocol.search import generation_steps
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, request, scenario, training
 from tests.simulation.test_placement import cluster
@@ -42,26 +42,26 @@ def test_among_512_a_node_has_44_peers_and_its_copies_add_at_most_three():
     nodes = addressed(512)
     mesh = arrange(nodes, nodes)
     assert max(len(mesh.peers(node.address)) for node in nodes) == 44
-    kept_by, linked = keepers(nodes), {node.address: set(mesh.peers(node.address)) for node in nodes}
+    kept_by, linked = replica_holders(nodes), {node.address: set(mesh.peers(node.address)) for node in nodes}
     for node in nodes:
-        for keeper in kept_by[node.id][:2]:
-            linked[node.address].add(keeper.address)
-            linked[keeper.address].add(node.address)
+        for replica_holder in kept_by[node.id][:2]:
+            linked[node.address].add(replica_holder.address)
+            linked[replica_holder.address].add(node.address)
     assert max(map(len, linked.values())) <= 44 + 3
 
 
 @scenario(machines=9, width=3)
 async def test_a_job_gets_round_a_cut_between_a_node_and_a_keeper_that_is_no_peer(world):
     members = [place.member for place in world.places]
-    mesh, kept_by = arrange(members, members), keepers(members)
-    node, keeper = next(
-        (place, world.place(keeper.id))
+    mesh, kept_by = arrange(members, members), replica_holders(members)
+    node, replica_holder = next(
+        (place, world.place(replica_holder.id))
         for place in followers(world)
-        for keeper in kept_by[place.id][:2]
-        if keeper.address not in (world.leader.member.address, *mesh.peers(place.member.address))
+        for replica_holder in kept_by[place.id][:2]
+        if replica_holder.address not in (world.leader.member.address, *mesh.peers(place.member.address))
     )
     job = await training(world, grid=(3, 2, 1), owners=9)
-    mends = [world.wires.cut([node], [keeper]), world.wires.cut([keeper], [node])]
+    mends = [world.wires.cut([node], [replica_holder]), world.wires.cut([replica_holder], [node])]
     await finished(world, job)
     for mend in mends:
         mend()
@@ -94,8 +94,8 @@ async def test_searchers_gather_from_many_unlike_blocks_by_way_of_the_mesh(world
 
     world.watchers.append(note)
     with (
-        mock.patch.object(searching, "MOST_DIRECT_NODES", 4),
-        mock.patch.object(loading, "are_alike", return_value=False),
+        mock.patch.object(generation_steps, "MOST_DIRECT_NODES", 4),
+        mock.patch.object(load_steps, "are_alike", return_value=False),
     ):
         await finished(world, await users.submit(world, grid=(8, 1, 1), exchanges=2))
     assert pairs and all(callee in mesh.peers(caller) for caller, callee in pairs)

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from elastic_cp.protocol.changes import adding, claims
-from elastic_cp.protocol.changes.changing import Changing
+from elastic_cp.protocol.changes import add_steps, claims
+from elastic_cp.protocol.changes.change_epoch import Changing
 from elastic_cp.protocol.epochs.view import Recover
 from elastic_cp.protocol.jobs.coordinator import Coordinator
 from tests.simulation import users
@@ -40,7 +40,7 @@ def test_an_add_that_finds_new_files_only_in_its_second_epoch_waits_for_its_turn
         fit = await users.submit(world, exchanges=40)
         await users.until(world, lambda: world.records[fit].state == "running")
 
-        @plant(adding, "planned")
+        @plant(add_steps, "planned")
         async def nothing_at_first(planned, view, dataset, notes):
             return (None, notes) if view.epoch.number == 1 else await planned(view, dataset, notes)
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S

@@ -2,7 +2,7 @@
 
 import pytest
 
-from elastic_cp.protocol.train.predicting import GRACE_S
+from elastic_cp.protocol.train.predictive_scores import GRACE_S
 from elastic_cp.protocol.train.versions import SLOWEST_SAVE_BASE_S
 from tests.simulation import users
 from tests.simulation.scenarios import finished, scenario

@@ -8,7 +8,7 @@ import pytest
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.core.datasets import Change
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.tensor.source import InputOptions

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import arrange
-from elastic_cp.protocol.core.placement import keepers, owner_rota, place_blocks
+from elastic_cp.protocol.core.placement import owner_rota, place_blocks, replica_holders
 from elastic_cp.protocol.core.ports import Member
 
 
@@ -37,7 +37,7 @@ def is_even(blocks, nodes):
 def test_the_load_stays_even_and_only_a_loss_moves_blocks(seed):
     nodes, blocks, left = placed_at_random(seed)
     in_memory = {block: [node] for block, node in enumerate(blocks)}
-    on_disk = {block: [node, *keepers(nodes)[node.id][:2]] for block, node in enumerate(blocks)}
+    on_disk = {block: [node, *replica_holders(nodes)[node.id][:2]] for block, node in enumerate(blocks)}
     assert is_even(blocks, nodes)
     assert place_blocks(len(blocks), nodes, in_memory, on_disk) == blocks
     assert is_even(place_blocks(len(blocks), left, in_memory, on_disk), left)
@@ -53,7 +53,7 @@ def test_a_block_with_no_stored_copy_stays_with_its_node(seed):
 def test_a_lost_nodes_block_goes_to_a_holder_of_its_copy():
     nodes = cluster(9, 1)
     in_memory = {block: [node] for block, node in enumerate(nodes)}
-    on_disk = {block: [node, *keepers(nodes)[node.id][:2]] for block, node in enumerate(nodes)}
+    on_disk = {block: [node, *replica_holders(nodes)[node.id][:2]] for block, node in enumerate(nodes)}
     after = place_blocks(9, nodes[:-1], in_memory, on_disk)
     assert after[:-1] == nodes[:-1]
     assert after[-1] in on_disk[8]
@@ -62,12 +62,12 @@ def test_a_lost_nodes_block_goes_to_a_holder_of_its_copy():
 def test_a_lost_machine_changes_only_its_own_triple_and_its_own_shards():
     nodes = [replace(node, address=node.id) for node in cluster(120, 1)]
     whole = arrange(nodes, nodes)
-    owners, kept_by = owner_rota(nodes, nodes, whole)[: whole.width], keepers(nodes)
+    owners, kept_by = owner_rota(nodes, nodes, whole)[: whole.width], replica_holders(nodes)
     for lost in (nodes[7], owners[3]):
         left = [node for node in nodes if node != lost]
         after = owner_rota(left, left, arrange(nodes, left))[: whole.width]
         assert [old for old, new in zip(owners, after, strict=True) if old != new] == [lost] * (
             lost in owners
         )
-        moved = [node for node, own in keepers(left, nodes).items() if own[:2] != kept_by[node][:2]]
+        moved = [node for node, own in replica_holders(left, nodes).items() if own[:2] != kept_by[node][:2]]
         assert len(moved) == 2

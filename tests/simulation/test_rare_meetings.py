@@ -13,7 +13,7 @@ from elastic_cp.protocol.core.peers import Peers, TryPath
 from elastic_cp.protocol.core.ports import Entry, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.view import JobWriter, View
-from elastic_cp.protocol.jobs import election, watching
+from elastic_cp.protocol.jobs import election, epoch_monitor
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.nodes.membership import Membership
@@ -240,7 +240,7 @@ async def test_an_unreadable_block_is_tried_again_while_the_uploads_are_outside_
     world.wires.delays.clear()
 
 
-@guards(watching, "_gains", lambda *_: False, shows_as="slow disk", machines=3)
+@guards(epoch_monitor, "_gains", lambda *_: False, shows_as="slow disk", machines=3)
 async def test_a_search_takes_in_a_machine_that_returns_to_get_round_a_slow_disk(world):
     away, slow = followers(world)
     away.kill()

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.access import exporting
-from elastic_cp.protocol.access.uploading import Uploader
-from elastic_cp.protocol.core import packing, records
+from elastic_cp.protocol.access import export_files
+from elastic_cp.protocol.access.uploader import Uploader
+from elastic_cp.protocol.core import records, stored_format
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.jobs import coordinator, upkeep
@@ -332,7 +332,9 @@ async def test_a_job_that_crashes_its_workers_lets_the_next_one_run(world):
 
 def test_folders_still_sort_by_epoch_after_a_stall_of_years():
     """A job that keeps failing raises its epoch every few seconds, and cleanup compares the paths."""
-    paths = [packing.folder_path(Epoch("job", number), 0, "version") for number in (999_999, 10**6, 10**8)]
+    paths = [
+        stored_format.folder_path(Epoch("job", number), 0, "version") for number in (999_999, 10**6, 10**8)
+    ]
     assert paths == sorted(paths)
 
 
@@ -368,11 +370,11 @@ def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_return
         clock = world.control.wall_clock
         world.control.wall_clock = lambda: clock() + client_ahead_s
         job, go_on = await training(world, exchanges=200), asyncio.Event()
-        destination = exporting.Destination(lambda *_: go_on.wait())
+        destination = export_files.Destination(lambda *_: go_on.wait())
         if not client_returns:
             hold = records.Hold(1, world.control.wall_clock())
             await world.control.update(job, lambda record: replace(record, holds={"lost": hold}))
-        export = asyncio.create_task(exporting.export(world.control, job, 1, destination))
+        export = asyncio.create_task(export_files.export(world.control, job, 1, destination))
         await world.when(written(lambda record: record.version == 4))
         await world.control.cancel(job)
         assert [each.version for each in world.records[job].manifests] == [1, 3, 4]

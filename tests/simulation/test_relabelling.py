@@ -3,7 +3,7 @@
 import pytest
 
 from elastic_cp.protocol.load import labeller
-from elastic_cp.protocol.train import lost_versions, restoring, resuming
+from elastic_cp.protocol.train import epoch_start, live_center, lost_versions
 from elastic_cp.tensor.labelling.dictionary import Dictionary
 from tests.simulation import test_datasets, users
 from tests.simulation.checkers import Violation
@@ -92,14 +92,14 @@ def test_a_fit_that_has_lost_its_version_stalls_and_then_goes_on_from_its_worker
 
 
 def test_a_fit_that_goes_on_from_nothing_in_place_of_its_lost_version(plant):
-    @plant(resuming, "newest")
+    @plant(live_center, "newest")
     async def forgetful(_, view, layout, *rest):
-        return resuming.from_the_ledger(view.writer.record, layout)
+        return live_center.from_the_ledger(view.writer.record, layout)
 
-    @plant(restoring, "serve")
+    @plant(epoch_start, "serve")
     async def trusting(serve, *arguments):
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(restoring, "lost_version", lambda _: None)
+            patch.setattr(epoch_start, "lost_version", lambda _: None)
             return await serve(*arguments)
 
     with pytest.raises(Violation, match="does not start from the search"):

@@ -5,7 +5,7 @@ import pyarrow as pa
 from elastic_cp.protocol.access.label_files import with_lists
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.datasets import Change
-from elastic_cp.tensor.input.unknown.reading import read_list
+from elastic_cp.tensor.input.unknown.list_reader import read_list
 from elastic_cp.tensor.source import InputOptions
 from tests.simulation.inputs import MODES
 from tests.simulation.scenarios import finished, request

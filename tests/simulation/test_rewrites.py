@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from elastic_cp.protocol.load import notes
-from elastic_cp.tensor.input import reading, stamps
+from elastic_cp.tensor.input import batch_reader, stamps
 from elastic_cp.tensor.source import Batch
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import (
@@ -61,8 +61,8 @@ def test_a_third_reading_of_input_that_is_written_to_is_not_fitted(column, is_pu
     async def story(world):
         nonlocal as_stored
         world.watchers.append(note)
-        as_stored = reading.read_piece
-        with mock.patch.object(reading, "read_piece", read_piece):
+        as_stored = batch_reader.read_piece
+        with mock.patch.object(batch_reader, "read_piece", read_piece):
             job = await users.submit(world)
             await users.until(world, lambda: world.records[job].ended)
         record = world.records[job]

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.access import export_files
 from tests.simulation import users
 from tests.simulation.checkers import rest
 from tests.simulation.network import Weather
@@ -246,7 +246,7 @@ async def test_losing_every_holder_of_a_shard_stalls_and_never_falls_back(world)
     for place in world.places:  # The workers hold its rows too.
         restart(place, {other: file for other, file in place.platter.files.items() if other != name})
     await stalled(world, job, "version 2 of shard 0")
-    with pytest.raises(exporting.ExportStalled):
+    with pytest.raises(export_files.ExportStalled):
         await users.export(world, job)
     await asyncio.sleep(60)
     assert (world.records[job].state, world.records[job].version) == ("stalled", 2)

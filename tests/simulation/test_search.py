@@ -11,8 +11,8 @@ from elastic_cp.protocol.core import registry
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.load import copies
-from elastic_cp.protocol.search import searching
-from elastic_cp.protocol.train import restoring
+from elastic_cp.protocol.search import generation_steps
+from elastic_cp.protocol.train import epoch_start
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, reply, request, written
 from tests.simulation.world import World
@@ -79,7 +79,7 @@ def test_a_job_cancelled_before_its_search_is_read_back_does_not_go_on(seed, pla
     """The search's last write lands unanswered. The record that is read back has lost the models."""
     world, served = World(seed), []
 
-    @plant(restoring, "serve")
+    @plant(epoch_start, "serve")
     async def noted(serve, view, *more):
         served.append(view.writer.record.state)
         return await serve(view, *more)
@@ -107,7 +107,7 @@ def test_a_job_cancelled_before_its_search_is_read_back_does_not_go_on(seed, pla
 
 
 def test_a_search_that_forgets_its_generations_is_caught(plant):
-    @plant(searching, "search")
+    @plant(generation_steps, "search")
     async def forgetful(search, view, *more):
         view.writer._claim.record = replace(view.writer.record, searches={})
         await search(view, *more)

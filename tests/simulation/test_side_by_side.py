@@ -11,7 +11,7 @@ from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.jobs.messages import ListNodes
 from elastic_cp.protocol.load import room
-from elastic_cp.protocol.storage.sweeping import Retentions
+from elastic_cp.protocol.storage.garbage_collection import Retentions
 from elastic_cp.tensor.layout import needs
 from tests.simulation import inputs, seeds, users
 from tests.simulation.checkers import Violation
@@ -146,8 +146,8 @@ async def test_a_file_on_one_machine_is_read_there(world):
 async def test_a_machine_that_only_reads_for_a_job_keeps_none_of_its_files(world):
     world.input_holders = [[f"m{index}"] for index in range(6, 6 + inputs.FILE_COUNT)]
     record = await finished(world, await users.submit(world))
-    keepers = {file.place.id for files in world.written.values() for file in files}
-    assert len(record.machines) > len(record.workers) and keepers == set(record.workers)
+    replica_holders = {file.place.id for files in world.written.values() for file in files}
+    assert len(record.machines) > len(record.workers) and replica_holders == set(record.workers)
 
 
 @shared(14, *seeds.SMALL_TEAMS)

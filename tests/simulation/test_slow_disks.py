@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.watched_disk import FIRST_PATIENCE_S
 from elastic_cp.protocol.storage.messages import Copy, Located, Put
 from tests.simulation import users
@@ -94,8 +94,8 @@ def test_a_loaded_job_says_once_that_no_third_disk_takes_its_versions():
 
 def test_a_write_whose_caller_gave_up_does_not_pass_for_a_durable_copy():
     async def story(world):
-        place, name, data = followers(world)[0], "job/folder/0", packing.as_array(b"rows")
-        store, checksum = place.node._store, packing.checksum(data)
+        place, name, data = followers(world)[0], "job/folder/0", stored_format.as_array(b"rows")
+        store, checksum = place.node._store, stored_format.checksum(data)
         put = place.process.create_task(store.put(Put(place.member.incarnation, name, checksum, data)))
         await world.when(lambda seen: seen.name == name, lambda _: setattr(place.platter, "latency_s", 20))
         put.cancel()

@@ -114,11 +114,11 @@ def test_a_copy_on_a_bad_sector_is_replaced(monkeypatch):
 @scenario(machines=12)
 async def test_an_owner_that_reaches_the_leader_and_no_keeper_is_set_aside(world):
     job = await training(world, exchanges=30, grid=(1, 1, 1), owners=12)
-    keepers = placement.keepers([place.member for place in world.places])
+    replica_holders = placement.replica_holders([place.member for place in world.places])
     owner = next(
         world.place(node.member.id)
         for node in await world.control.nodes()
-        if node.roles == ("owner",) and world.leader.member not in keepers[node.member.id]
+        if node.roles == ("owner",) and world.leader.member not in replica_holders[node.member.id]
     )
     mend = world.wires.cut([owner], [p for p in followers(world) if p is not owner], replies_pass=True)
     await finished(world, job)

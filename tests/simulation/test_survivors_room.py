@@ -9,7 +9,7 @@ from elastic_cp.protocol.load import room
 from elastic_cp.protocol.search.searcher import Searching
 from elastic_cp.tensor.layout import needs
 from tests.simulation import users
-from tests.simulation.by_slice import dealing
+from tests.simulation.by_slice import reassigning
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
 from tests.simulation.spills import spilling
@@ -74,7 +74,7 @@ def test_it_is_cut_anew_if_no_survivor_can_fit_two_blocks(monkeypatch, moment, s
         record = await finished(world, job)
         assert record.state == "converged" and not was_called_too_large(record)
 
-    play(story, too_small_to_deal(spilling(World(0)) if spills else World(0)))
+    play(story, too_small_to_reassign(spilling(World(0)) if spills else World(0)))
 
 
 def test_a_node_that_spills_assembles_one_sample_at_a_time(monkeypatch):
@@ -97,13 +97,13 @@ def test_a_node_that_spills_assembles_one_sample_at_a_time(monkeypatch):
         assert (await finished(world, job)).state == "converged"
 
     monkeypatch.setattr(Searching, "_sample", watched)
-    play(story, too_small_to_deal(spilling(World(0))))
+    play(story, too_small_to_reassign(spilling(World(0))))
     assert set(beside) == {0}
 
 
-def too_small_to_deal(world):
+def too_small_to_reassign(world):
     """Its model counts exchanges by slice, and so can follow a new cut."""
-    world.limits = [each for each in dealing(world).limits if each[1] != "LEAST_ENTRIES"]
+    world.limits = [each for each in reassigning(world).limits if each[1] != "LEAST_ENTRIES"]
     world.limits.append((room, "pieces_a_block", lambda *_: 3))
     return world
 
@@ -123,4 +123,4 @@ def test_a_new_cut_amid_random_faults(monkeypatch, seed):
         await faults.stop()
         lost.start()
 
-    play(story, too_small_to_deal(spilling(World(seed, 5)) if seed % 2 else World(seed, 5)))
+    play(story, too_small_to_reassign(spilling(World(seed, 5)) if seed % 2 else World(seed, 5)))

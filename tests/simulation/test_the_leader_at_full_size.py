@@ -13,10 +13,10 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol import node
-from elastic_cp.protocol.changes import adding, rewriter
-from elastic_cp.protocol.core import bounds, packing
+from elastic_cp.protocol.changes import add_steps, rewriter
+from elastic_cp.protocol.core import bounds, stored_format
 from elastic_cp.protocol.core.mesh import Mesh
-from elastic_cp.protocol.jobs import balancing
+from elastic_cp.protocol.jobs import rebalancer
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.stored import erasures
 from tests.simulation import full_size, users
@@ -66,15 +66,15 @@ def empty(world, plant):
     def find_erased(work, role, asked):
         return work(role, replace(asked, files=with_rows(asked.files)))
 
-    @plant(adding, "_stored_vocabularies")
+    @plant(add_steps, "_stored_vocabularies")
     def vocabularies(work, view, dataset):
         return work(view, replace(dataset, tile_files=with_rows(dataset.tile_files)))
 
-    @plant(packing, "unpack")
+    @plant(stored_format, "unpack")
     def unpack_places_once(work, packed, kind):
         if kind != tuple[dict[int, str], Mesh, list[str]]:
             return work(packed, kind)
-        if (key := packing.checksum(packed)) not in handouts:
+        if (key := stored_format.checksum(packed)) not in handouts:
             handouts[key] = work(packed, kind)
         return handouts[key]
 
@@ -88,7 +88,7 @@ def empty(world, plant):
         if handout.enclosed:
             return await work(session, handout, kind)
         if handout not in plans:
-            plan = packing.unpack(handouts[handout.checksum], kind)
+            plan = stored_format.unpack(handouts[handout.checksum], kind)
             is_erasure = names and not plan.form.pieces
             listed = {"rider": erasures.digests([str(RIDER)], plan.salt)} if is_erasure else {}
             plans[handout] = replace(plan, erased=listed)
@@ -132,7 +132,7 @@ def test_an_add_an_erasure_and_the_start_of_a_fit(world, empty, plant):
         opened.append(arguments[-1].block)
         await asyncio.Future()
 
-    @plant(balancing, "plan")
+    @plant(rebalancer, "plan")
     async def plan(work, *arguments):
         plans.append(await work(*arguments))
         return plans[-1]

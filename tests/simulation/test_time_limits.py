@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.protocol.train.predicting import GRACE_S
+from elastic_cp.protocol.train.predictive_scores import GRACE_S
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, request, scenario, stalled
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.protocol.access.datasets import delete_dataset
-from elastic_cp.protocol.access.uploading import Uploader
+from elastic_cp.protocol.access.uploader import Uploader
 from elastic_cp.protocol.core.records import HOLD_S
 from tests.simulation.scenarios import finished, request
 from tests.simulation.stored_datasets import NAME, state_of

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.client.api.job import status_of
-from elastic_cp.protocol.access.exporting import keep_connected
-from elastic_cp.protocol.core import forwarding, tree
+from elastic_cp.protocol.access.export_files import keep_connected
+from elastic_cp.protocol.core import tree, tree_calls
 from elastic_cp.protocol.nodes.branch import Branch
 from tests.simulation import users
 from tests.simulation.checkers import Violation
@@ -140,11 +140,11 @@ def test_a_sum_holds_each_term_once_when_an_inner_node_fails_in_the_middle(fault
     "misname",
     [
         pytest.param(lambda replies: [reply or None for reply in replies], id="counted twice"),
-        pytest.param(lambda replies: [reply or forwarding.ADDED for reply in replies], id="left out"),
+        pytest.param(lambda replies: [reply or tree_calls.ADDED for reply in replies], id="left out"),
     ],
 )
 def test_a_sum_that_misnames_its_terms_is_caught(plant, misname):
-    plant(forwarding, "_added")(lambda added, request, replies: misname(added(request, replies)))
+    plant(tree_calls, "_added")(lambda added, request, replies: misname(added(request, replies)))
     with pytest.raises(Violation):
         fail_in_a_sum("cut below", "ScoreBlock")
 
@@ -208,9 +208,9 @@ def test_a_node_that_vouches_for_the_dead_is_caught(plant):
 
 
 def test_replies_that_are_mixed_up_on_their_way_are_caught(plant):
-    @plant(forwarding, "unpack")
+    @plant(tree_calls, "unpack")
     def shifted(unpack, data, kind):
-        return unpack(data, kind)[:: -1 if kind is forwarding.Replies else 1]
+        return unpack(data, kind)[:: -1 if kind is tree_calls.Replies else 1]
 
     with pytest.raises((Violation, AssertionError)):
         play(lambda world: training(world, grid=(BLOCKS, 1, 1)), World(0, 9, width=3))

@@ -8,11 +8,11 @@ import pytest
 from elastic_cp.errors import Stalled
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
-from elastic_cp.protocol.access.forgetting import forget
+from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.windows import find_window
 from elastic_cp.protocol.changes import receipts
-from elastic_cp.protocol.core import consenting
+from elastic_cp.protocol.core import loss_consent
 from elastic_cp.protocol.core.datasets import Change
 from tests.simulation import users
 from tests.simulation.checkers import rest
@@ -70,7 +70,7 @@ class Restore:
         world.datasets.records[NAME] = record
         taps.checker.go_back_to(record.version, self.riders)
         if disks == "kept":
-            await consenting.give(world.control.registry, is_loss_known=True)
+            await loss_consent.give(world.control.registry, is_loss_known=True)
 
     def start(self):
         for place in self.world.places:
@@ -291,7 +291,7 @@ def test_a_machine_that_starts_empty_or_is_forgotten_does_not_vouch_for_the_eras
             put_back(first, new_disk)
             backup.restore_ledger()
             world.datasets.records[NAME] = record
-            await consenting.give(world.control.registry, is_loss_known=True)
+            await loss_consent.give(world.control.registry, is_loss_known=True)
             restore.start()
         fit = await taps.fit()
         await asyncio.sleep(40)

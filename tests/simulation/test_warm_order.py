@@ -2,7 +2,7 @@
 
 import pytest
 
-from elastic_cp.model.search import numbering
+from elastic_cp.model.search import component_numbers
 from tests.simulation import users
 from tests.simulation.scenarios import finished, play
 from tests.simulation.test_checkers import assert_caught
@@ -26,7 +26,7 @@ def test_a_warm_export_is_in_the_earlier_order():
 
 @pytest.mark.parametrize("mistake", MISTAKES)
 def test_any_other_order_is_caught(plant, mistake):
-    @plant(numbering, "kept_order")
+    @plant(component_numbers, "kept_order")
     def wrong(kept_order, *arguments):
         return MISTAKES[mistake](kept_order(*arguments))
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.access import exporting
+from elastic_cp.protocol.access import export_files
 from elastic_cp.protocol.access.summing import sum_on_nodes
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.nodes.messages import Leave
@@ -88,8 +88,8 @@ async def export(world, job, version=None):
     async def write(path, data):
         files[path] = bytes(data)
 
-    destination = exporting.Destination(write)
-    exported = await exporting.export(world.control, job, version, destination, EXPORT_STALL_S)
+    destination = export_files.Destination(write)
+    exported = await export_files.export(world.control, job, version, destination, EXPORT_STALL_S)
     world.checker.exported(job, exported, files)
     world.counts["exports checked"] += 1
     return exported
@@ -161,7 +161,7 @@ async def _export_result(world, record):
         await export(world, record.id)
     except ElasticError as error:
         lost = rest.lost(world, rest.version_files(record, record.manifests[-1]))
-        if not (lost and isinstance(error, exporting.ExportStalled)):
+        if not (lost and isinstance(error, export_files.ExportStalled)):
             raise Violation(f"progress: the export of {record.id} failed: {error}") from error
         world.counts["outcome: export stalled, with every copy of a file gone"] += 1
 

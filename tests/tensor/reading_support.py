@@ -7,9 +7,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp.model.losses import loss_named
+from elastic_cp.tensor.input.batch_reader import read_schemas
 from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.formats import delimited, lines
-from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.source import InputOptions, Schema
 

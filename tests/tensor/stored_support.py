@@ -8,11 +8,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.paging.pool import Pool
+from elastic_cp.protocol.changes import file_order, files_read_again, write_steps
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.changes import ordering, rereading, writing
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.rewriter import Rewriting
-from elastic_cp.protocol.core import codec, packing
+from elastic_cp.protocol.core import codec, stored_format
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.stored import Stored
@@ -26,7 +26,7 @@ from elastic_cp.protocol.windows.versions import readable, tile_files, window_of
 from elastic_cp.resources import thread_pool
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.input import reading
+from elastic_cp.tensor.input import batch_reader
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
@@ -35,7 +35,7 @@ from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import erasures, precedence, schemas
 from elastic_cp.tensor.stored.batches import batches
 from elastic_cp.tensor.stored.columns import range_grid, stored_form
-from elastic_cp.tensor.stored.rewriting import Plan
+from elastic_cp.tensor.stored.range_rewrite import Plan
 from elastic_cp.tensor.stored.window import Question
 from elastic_cp.tensor.sums.tally import summed_modes
 
@@ -60,7 +60,7 @@ class HeldDataset:
         self.host = SimpleNamespace(me=ME, disk=self, threads=threads, pools=None)
         self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, None, 3.0
         self.store = self.peers = self.cluster = self
-        self.opened = SimpleNamespace(keepers=(), copies=2)
+        self.opened = SimpleNamespace(replica_holders=(), copies=2)
         self.writer, self.pool = SimpleNamespace(done=0.0), Pool()
         self._parts, self._handlers = Parts(self.host, self, self), {}
 
@@ -69,20 +69,20 @@ class HeldDataset:
         known, paths = {own.file.path: at for at, own in enumerate(self.added)}, list(map(str, paths))
         new, given = [own for own in paths if own not in known], [known[own] for own in paths if own in known]
         notes = Notes(tuple(self.added), erased=self.erased)
-        again = rereading.to_read(self.record, notes, new, given, self.record.options)
+        again = files_read_again.to_read(self.record, notes, new, given, self.record.options)
         paths = new + [self.added[at].file.path for at in again]
         files, options = (
             sorted(local_files(paths), key=lambda file: file.path),
             self.record.options,
         )
         with thread_pool(1) as pool:
-            schema = reading.read_schemas(files, options, pool)
+            schema = batch_reader.read_schemas(files, options, pool)
         schema = schemas.for_adding(schema, self.record.schema, 0) if self.record.exists else schema
         pieces = [(at, piece) for at, file in enumerate(files) for piece in range(file.pieces)]
         form = stored_form(schema, 0, count, len(pieces), sum(file.rows for file in files))
         builders = [BlockBuilder(form, block, pool=self.pool) for block in range(count)]
         for number, (at, piece) in enumerate(pieces):
-            read = reading.read_piece(files[at], piece, schema, options, lambda _: None)
+            read = batch_reader.read_piece(files[at], piece, schema, options, lambda _: None)
             for block, chunk in split(of_piece(read, number, piece), form).items():
                 builders[block].add(chunk)
         self.added += (
@@ -97,20 +97,22 @@ class HeldDataset:
         return self._change(count, drafts, numbers, form.rows, again=again)
 
     def unload(self, week):
-        self.record = rereading.without_week(self.record, week, self.added)
+        self.record = files_read_again.without_week(self.record, week, self.added)
 
     def drop(self, day, count):
         self.first_day = max(day, self.first_day or day)
         return self._change(count)
 
-    def erase(self, column, labels, count, *, strikes=False):
+    def erase(self, column, labels, count, *, tombstones=False):
         labels = erasures.as_stored(labels, self.record.schema.mode_called(column), self.record.options)
         listed = erasures.digests(labels, SALT)
         self.erased[column] = erasures.joined(self.erased.get(column, b""), listed)
-        return self._change(count, erases=((column, listed),), strikes=strikes)
+        return self._change(count, erases=((column, listed),), tombstones=tombstones)
 
-    def clear_struck_rows(self, count):
-        return self._change(count, cleared={own.file.name for own in self.record.tile_files if own.is_struck})
+    def clear_tombstoned_rows(self, count):
+        return self._change(
+            count, cleared={own.file.name for own in self.record.tile_files if own.is_tombstoned}
+        )
 
     def opened_blocks(self, count, **options):
         inputs, question = self._ask(options)
@@ -173,15 +175,15 @@ class HeldDataset:
         return self.files[name][offset : offset + size].tobytes()
 
     async def load(self, file, kind):
-        return packing.unpack(self.files[file.name], kind)
+        return stored_format.unpack(self.files[file.name], kind)
 
     async def save(self, name, value):
-        return await self.save_bytes(name, packing.pack(value))
+        return await self.save_bytes(name, stored_format.pack(value))
 
     async def save_bytes(self, name, data, *_):
         assert name not in self.files
         self.files[name] = data
-        return Stored(packing.checksum(data), len(data), (ME.id,))
+        return Stored(stored_format.checksum(data), len(data), (ME.id,))
 
     async def call(self, _, request):
         if isinstance(request, GetShareDone):  # It is asked only of a step that takes over a second.
@@ -198,13 +200,15 @@ class HeldDataset:
         inputs = readable(inputs, self.inventory)
         return inputs, Question(inputs.sources[0].holding, inputs.schema, options, "gaussian")
 
-    def _change(self, count, drafts=None, numbers=(), rows=0, erases=(), again=(), strikes=False, cleared=()):
+    def _change(
+        self, count, drafts=None, numbers=(), rows=0, erases=(), again=(), tombstones=False, cleared=()
+    ):
         record, self.blocks = self.record.claimed(EPOCH), [ME] * count
         node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
         self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
         self.handouts, self._handlers[PassOn] = {}, lambda request: pass_on(self, request)
         self._handlers |= {m.GetCancelled: node.get_cancelled, m.SaveCancelled: node.save_cancelled}
-        form, ranks = stored_form(record.schema, 0, count, len(numbers), rows), ordering.ranks(self.added)
+        form, ranks = stored_form(record.schema, 0, count, len(numbers), rows), file_order.ranks(self.added)
         numbers = np.array(numbers, np.int64)
         plan = Plan(
             form,
@@ -213,31 +217,31 @@ class HeldDataset:
             self.first_day,
             self.erased,
             SALT,
-            rereading.weeks_to_store(record, again),
+            files_read_again.weeks_to_store(record, again),
             reverts=record.reverts,
         )
         change = Change(dataset="taps", erases=erases, salt=record.salt)
-        names, _ = asyncio.run(writing.find_erased(self, record, plan, change))
-        names, struck = ((), names) if strikes else (names or cleared, ())
+        names, _ = asyncio.run(write_steps.find_erased(self, record, plan, change))
+        names, tombstoned = ((), names) if tombstones else (names or cleared, ())
         files, lost, replies = asyncio.run(
-            writing.write(
+            write_steps.write(
                 self,
                 record,
                 plan,
                 with_erased=names,
                 matches=bool(drafts),
-                struck=struck,
+                tombstoned=tombstoned,
                 erases=bool(erases),
             )
         )
-        record = rereading.after(
+        record = files_read_again.after(
             record, again, self.first_day, max(own.counts.dropped_from for own in replies)
         )
         self.record = replace(
             record,
             tile_files=tuple(files),
             lost_files=lost.files,
-            rows_by_day=writing.rows_by_day(record, plan, replies),
+            rows_by_day=write_steps.rows_by_day(record, plan, replies),
         )
         self.files = {file.name: self.files[file.name] for file in self.record.current_files()}
         return replies

@@ -6,10 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.batch_reader import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.formats import lines
 from elastic_cp.tensor.input.inspection import inspect
-from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.source import InputOptions
 
 from .forms import HAZARDS, as_text, write_table

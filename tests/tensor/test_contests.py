@@ -10,12 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import lost_files
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.stored import giants
 from elastic_cp.tensor.stored.contests import Outcome
 from elastic_cp.tensor.stored.lost_rows import LostRows
-from elastic_cp.tensor.stored.rewriting import Rewriter
+from elastic_cp.tensor.stored.range_rewrite import Rewriter
 from tests.tensor.feeds import CARDS, MONDAY, TRANSACTIONS
 from tests.tensor.stored_support import HeldDataset
 from tests.tensor.test_many_copies import small_pool
@@ -83,7 +83,9 @@ class Account:
 
 
 def hashes_in(dataset):
-    files = (packing.unpack(dataset.files[own.file.name], LostRows) for own in dataset.record.lost_files)
+    files = (
+        stored_format.unpack(dataset.files[own.file.name], LostRows) for own in dataset.record.lost_files
+    )
     return {own for lost in files for own in lost.hashes.tolist()}
 
 

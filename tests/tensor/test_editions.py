@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.batch_reader import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.input.reading import pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.source import InputOptions
 
 from .reading_support import write

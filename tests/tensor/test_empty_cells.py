@@ -17,15 +17,15 @@ from elastic_cp.tensor.days import incomplete
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.empty_cells import RESERVED_INTEGER
+from elastic_cp.tensor.input.batch_reader import read_schemas
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.layout.grid import Grid, plan_shards
 from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.repeats import superseded
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions, Seen
-from elastic_cp.tensor.stored.rewriting import week_of
+from elastic_cp.tensor.stored.range_rewrite import week_of
 from tests.simulation.spills import small_pool
 from tests.tensor.feeds import CARDS, MONDAY
 from tests.tensor.reading_support import write
@@ -126,7 +126,7 @@ def test_a_dataset_gives_each_question_the_rows_that_have_its_cells(tmp_path, sm
         column, label = rng.choice(
             [("station", "S1"), ("fare", 0), ("card", min(row["card"] for row in rows if row["card"]))]
         )
-        dataset.erase(column, [str(label)], 2, strikes=seed % 8 < 4)
+        dataset.erase(column, [str(label)], 2, tombstones=seed % 8 < 4)
         rows = [row for row in rows if row[column] != label]
     assert dataset.record.rows_by_day == Counter(day_of(row["time"].date()) for row in rows if row["time"])
     for options in (question(rng, rows) for _ in range(6)):

@@ -10,7 +10,7 @@ import pytest
 
 from elastic_cp.protocol.changes import rewriter
 from elastic_cp.protocol.windows import extent
-from elastic_cp.tensor.stored import writing
+from elastic_cp.tensor.stored import file_writer
 from tests.simulation.spills import SpillDisk, small_pool
 from tests.tensor.feeds import MONDAY
 from tests.tensor.stored_support import HeldDataset
@@ -37,7 +37,7 @@ def test_many_weeks_in_little_memory_get_a_file_each_if_the_disk_takes_spills(tm
     roomy, cramped = (HeldDataset(modes=["card", "station", "time"]) for _ in range(2))
     roomy.add([path := taps(tmp_path / "taps.parquet", range(WEEKS))], 1)
     roomy.erase("card", list(map(str, range(100))), 1)
-    monkeypatch.setattr(writing, "TILE_ROWS", 10)
+    monkeypatch.setattr(file_writer, "TILE_ROWS", 10)
     monkeypatch.setattr(rewriter, "PORTION_ROWS", 500)
     monkeypatch.setattr(rewriter, "MOST_HELD_BYTES", 2000)
     cramped.pool = small_pool(disk=SpillDisk(refusal=lambda: refusal))

@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.batch_reader import read_piece, read_schema
 from elastic_cp.tensor.input.files import full_hash, list_files, list_share, refuse_twins, suspected_twins
-from elastic_cp.tensor.input.reading import read_piece, read_schema
 from elastic_cp.tensor.input.search import matches
 from elastic_cp.tensor.source import InputOptions
 from tests.tensor.reading_support import read, write

@@ -8,8 +8,8 @@ import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.input.batch_reader import read_joined, read_schemas
 from elastic_cp.tensor.input.files import list_files, suspected_twins
-from elastic_cp.tensor.input.reading import read_joined, read_schemas
 from elastic_cp.tensor.source import InputOptions
 from tests.tensor.reading_support import Read, read, write
 

@@ -9,14 +9,14 @@ from msgspec.structs import astuple
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.resources import thread_pool
 from elastic_cp.tensor.blocks.builder import BlockBuilder, content_hash
+from elastic_cp.tensor.input.batch_reader import read_piece, read_schemas
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.input.reading import read_piece, read_schemas
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.tiles import waiting
+from elastic_cp.tensor.tiles import tile_buffer
 from tests.simulation.spills import small_pool
 
 from .reading_support import write
@@ -61,7 +61,7 @@ def test_a_bucket_that_is_opened_in_parts_gives_the_same_block(tmp_path, seed):
 @pytest.mark.parametrize("seed", range(15))
 def test_giant_cells_give_the_same_block_and_counts(tmp_path, monkeypatch, seed):
     random, rows = np.random.default_rng(seed), 6000
-    monkeypatch.setattr(waiting, "LEAST_OPENED_ROWS", 200)
+    monkeypatch.setattr(tile_buffer, "LEAST_OPENED_ROWS", 200)
     is_apart = random.random(rows) < random.choice([0, 0.001, 0.3])
     values = [
         [1],

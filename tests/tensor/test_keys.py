@@ -10,8 +10,8 @@ from elastic_cp.errors import InputError
 from elastic_cp.resources import thread_pool
 from elastic_cp.tensor.blocks import builder
 from elastic_cp.tensor.days.calendar import joined_hours
+from elastic_cp.tensor.input.batch_reader import read_schemas
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid, plan_shards
 from elastic_cp.tensor.local_input import LocalInput

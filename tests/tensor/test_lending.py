@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import astuple, replace
 
 from elastic_cp.cluster.processes.own_memory import resident_bytes
-from elastic_cp.protocol.load import lending
+from elastic_cp.protocol.load import shared_chunks
 from elastic_cp.protocol.load.messages import Parcel
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.arenas import Arena
@@ -20,7 +20,7 @@ from elastic_cp.tensor.scatter.row_format import RowFormat
 from tests.tensor.samples import batch_of, schema_of
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="only Linux has files in memory")
-ROWS = lending.FEWEST_LENT_ROWS
+ROWS = shared_chunks.FEWEST_LENT_ROWS
 
 
 class Blocks:
@@ -33,7 +33,9 @@ class Blocks:
         for parcel in parcels:
             await asyncio.sleep(0)
             self.chunks.append(
-                lending.chunk_of(replace(parcel, loan=parcel.loan and replace(parcel.loan, pid=self.pid)))
+                shared_chunks.chunk_of(
+                    replace(parcel, loan=parcel.loan and replace(parcel.loan, pid=self.pid))
+                )
             )
 
 
@@ -78,7 +80,7 @@ def test_an_arena_serves_again_only_if_its_chunks_were_copied(is_seen):
             arenas.append(arena := lender.arena(ROWS, 4096))
             await lender.send(blocks, [parcel_in(arena, byte)], arena)
 
-    lender, blocks, arenas = lending.Lender(), Blocks(os.getpid() if is_seen else 0), []
+    lender, blocks, arenas = shared_chunks.Lender(), Blocks(os.getpid() if is_seen else 0), []
     asyncio.run(send_three())
     assert [set(chunk) for chunk in blocks.chunks] == [{0}, {1}, {2}]
     assert arenas[1:] == [arenas[0] if is_seen else None] * 2
@@ -86,7 +88,7 @@ def test_an_arena_serves_again_only_if_its_chunks_were_copied(is_seen):
 
 def test_an_arena_whose_sending_was_cancelled_is_not_written_again():
     async def cancel():
-        arena = (lender := lending.Lender()).arena(ROWS, 4096)
+        arena = (lender := shared_chunks.Lender()).arena(ROWS, 4096)
         sending = asyncio.create_task(lender.send(Blocks(os.getpid()), [parcel_in(arena, 1)], arena))
         await asyncio.sleep(0)
         sending.cancel()

@@ -10,7 +10,7 @@ from elastic_cp import InputError, inspect
 from elastic_cp.client.lists import read_lists
 from elastic_cp.tensor.input.columns import selection
 from elastic_cp.tensor.input.columns.cells import BadCell
-from elastic_cp.tensor.input.unknown.matching import matched
+from elastic_cp.tensor.input.unknown.mode_match import matched
 from elastic_cp.tensor.source import Filter
 from tests.tensor.reading_support import save
 from tests.tensor.test_unknown_lists import options_of, schema_of

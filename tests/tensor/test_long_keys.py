@@ -15,7 +15,7 @@ from elastic_cp.tensor.blocks import builder
 from elastic_cp.tensor.input import small_files
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter import row_format
-from elastic_cp.tensor.stored import long_keys, rewriting, writing
+from elastic_cp.tensor.stored import file_writer, long_keys, range_rewrite
 from elastic_cp.tensor.stored.file_format import Heads
 from tests.simulation.spills import small_pool
 from tests.tensor import feeds, test_keys
@@ -49,10 +49,10 @@ def test_a_dataset_has_what_duckdb_finds(tmp_path, monkeypatch, seed):
     for module, name, sizes in [
         (builder, "LANE_BYTES", [1, 9000]),
         (row_format, "BUCKET_ROWS", [15]),
-        (rewriting, "STEP_ROWS", [70]),
+        (range_rewrite, "STEP_ROWS", [70]),
         (rewriter, "PORTION_ROWS", [500]),
-        (writing, "TILE_ROWS", [15, 70]),
-        (writing, "TILE_KEY_BYTES", [300, 3000]),
+        (file_writer, "TILE_ROWS", [15, 70]),
+        (file_writer, "TILE_KEY_BYTES", [300, 3000]),
         (long_keys, "RUN_ROWS", [1, 7]),
     ]:
         monkeypatch.setattr(module, name, rng.choice([*sizes, getattr(module, name)]))
@@ -110,7 +110,7 @@ def test_a_fit_keeps_no_list_of_its_keys(tmp_path):
 
 
 def test_an_add_holds_a_fraction_of_the_stored_keys(tmp_path, monkeypatch):
-    monkeypatch.setattr(writing, "TILE_KEY_BYTES", 1 << 16)
+    monkeypatch.setattr(file_writer, "TILE_KEY_BYTES", 1 << 16)
     dataset, weeks, rows = HeldDataset(modes=["card", "stop", "time"], key=["card", "tap"]), 8, 20_000
     for week in range(weeks):
         dataset.add([taps(tmp_path, week, rows)], 1)

@@ -6,7 +6,7 @@ from msgspec.structs import asdict
 
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.tensor.stored import giants
-from elastic_cp.tensor.stored.matching import Matcher
+from elastic_cp.tensor.stored.row_matcher import Matcher
 from elastic_cp.tensor.stored.rows import Rows
 from elastic_cp.tensor.tiles.lanes import Lanes
 from tests.simulation.spills import small_pool

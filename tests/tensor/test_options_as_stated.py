@@ -7,9 +7,9 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.batch_reader import read_schemas
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.input.inspection import inspect
-from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.source import InputOptions
 
 from .reading_support import read, save, write

@@ -6,7 +6,7 @@ import pytest
 from elastic_cp import InputError
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.declared import FOREVER, Rows, Unknown
-from elastic_cp.tensor.input.unknown.gathering import beside_dataset, of_job
+from elastic_cp.tensor.input.unknown.list_union import beside_dataset, of_job
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 COLUMNS = Schema(modes=(Mode(name="station", kind="text", label_type="string"),), value=None)

@@ -6,10 +6,10 @@ from datetime import timedelta
 import numpy as np
 import pytest
 
-from elastic_cp.protocol.storage.piecing import pieced
+from elastic_cp.protocol.storage.reconstruction import pieced
 from elastic_cp.protocol.windows.parts import span_of_index
 from elastic_cp.tensor.scatter import row_format
-from elastic_cp.tensor.stored import writing
+from elastic_cp.tensor.stored import file_writer
 from tests.tensor.feeds import MONDAY
 from tests.tensor.reading_support import save
 from tests.tensor.stored_support import HeldDataset
@@ -17,7 +17,7 @@ from tests.tensor.stored_support import HeldDataset
 
 @pytest.fixture
 def stored(tmp_path, monkeypatch):
-    monkeypatch.setattr(writing, "TILE_ROWS", 100)
+    monkeypatch.setattr(file_writer, "TILE_ROWS", 100)
     monkeypatch.setattr(row_format, "BUCKET_ROWS", 100)
     rng, dataset = random.Random(0), HeldDataset(modes=["card", "time"])
     cards = [f"c{rng.randrange(2000)}" for _ in range(6000)]

@@ -14,9 +14,9 @@ from elastic_cp.protocol.changes import rewriter
 from elastic_cp.protocol.load import opener
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.scatter import row_format
-from elastic_cp.tensor.stored import batches, columns, long_keys, rewriting, writing
+from elastic_cp.tensor.stored import batches, columns, file_writer, long_keys, range_rewrite
 from elastic_cp.tensor.stored.file_format import HEADS, Index
-from elastic_cp.tensor.stored.reading import unpacked_heads
+from elastic_cp.tensor.stored.file_reader import unpacked_heads
 from tests.tensor.feeds import CARDS, MONDAY, TRANSACTIONS
 from tests.tensor.stored_support import HeldDataset
 
@@ -35,14 +35,18 @@ def small(monkeypatch):
 
     def shrink(rng):
         limits = [
-            (writing, "TILE_ROWS"),
-            (rewriting, "STEP_ROWS"),
+            (file_writer, "TILE_ROWS"),
+            (range_rewrite, "STEP_ROWS"),
             (opener, "BUCKET_ROWS"),
             (batches, "PIECE_ROWS"),
         ]
         for module, name in [*limits, (row_format, "BUCKET_ROWS")]:
             monkeypatch.setattr(module, name, rng.choice([15, 70, 10**5]))
-        for module, name in [(rewriter, "PORTION_ROWS"), (opener, "PORTION_ROWS"), (rewriting, "FILE_BYTES")]:
+        for module, name in [
+            (rewriter, "PORTION_ROWS"),
+            (opener, "PORTION_ROWS"),
+            (range_rewrite, "FILE_BYTES"),
+        ]:
             monkeypatch.setattr(module, name, rng.choice([500, 10**7]))
 
     return shrink
@@ -132,8 +136,8 @@ def check_a_question(rng, dataset, rows, stored_hours):
 
 @pytest.mark.parametrize("seed", range(32))
 def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
-    """From seed 24 on, erasures only strike the rows, whose files are rewritten at the end."""
-    strikes = seed >= 24
+    """From seed 24 on, erasures only tombstone the rows, whose files are rewritten at the end."""
+    tombstones = seed >= 24
     small(rng := random.Random(seed))
     files, hours = written_files(tmp_path, rng, 900, 24), rng.choice([0, 0, 4])
     key = ["transaction", "card"] if seed % 4 else None
@@ -150,11 +154,11 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
         if not is_nightly and rng.random() < 0.4:
             dataset.unload(columns.week_of(day_of(MONDAY.date())) + rng.randrange(4))
         dataset.add(new if is_nightly else added, rng.randint(1, 4))
-        if rng.random() < (0.6 if strikes else 0.3):
+        if rng.random() < (0.6 if tombstones else 0.3):
             column = rng.choice(["card", "card", "station"])
             labels = {row[column] for row in rng.sample(files[added[0]], 3) if row[column] is not None}
             erased.update((column, label) for label in labels)
-            dataset.erase(column, list(map(str, labels)), rng.randint(1, 4), strikes=strikes)
+            dataset.erase(column, list(map(str, labels)), rng.randint(1, 4), tombstones=tombstones)
         if drops and rng.random() < 0.5:
             first_day = max(first_day, MONDAY.date() + timedelta(rng.randrange(3 * len(added))))
             dataset.drop(day_of(first_day), rng.randint(1, 4))
@@ -166,11 +170,11 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed):
         assert dataset.record.rows_by_day == Counter(
             day_of(on_service_day(row["time"], hours).date()) for row in rows
         )
-        if strikes:
+        if tombstones:
             check_a_question(rng, dataset, rows, hours)
             if waiting:
                 continue
-            dataset.clear_struck_rows(rng.randint(1, 4))
+            dataset.clear_tombstoned_rows(rng.randint(1, 4))
         spelled = all_labels(dataset)
         assert erased.isdisjoint(spelled)
         gone = (row for path in added for row in files[path] if ("card", row["card"]) in erased)

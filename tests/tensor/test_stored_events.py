@@ -12,7 +12,7 @@ from elastic_cp.protocol.load import opener
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.builder import content_hash
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.stored import opening
+from elastic_cp.tensor.stored import window_opener
 from elastic_cp.tensor.stored.rows import merged_labels
 from tests.tensor.stored_support import HeldDataset
 
@@ -63,7 +63,7 @@ def test_both_ways_agree(dataset, monkeypatch, question):
     # Without vectors every bucket goes the general way, and with a low limit some do.
     for bits, longest in ((0, 10**5), (256, 10**5), (512, 10**5), (512, 1000)):
         call("wide_allow", bits)
-        monkeypatch.setattr(opening, "LONGEST_SORTED", longest)
+        monkeypatch.setattr(window_opener, "LONGEST_SORTED", longest)
         found.append([described(*own) for own in dataset.opened_blocks(2, **question)])
     assert all(each == found[0] for each in found)
 

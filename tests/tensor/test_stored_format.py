@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from elastic_cp.protocol.changes.notes import Notes
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from tests.tensor.reading_support import save
 from tests.tensor.stored_support import HeldDataset
@@ -34,7 +34,9 @@ def saved(path, rows):
 def test_format_1_opens_and_is_corrected(tmp_path):
     """It was made from `ADDED`, as the files /0 and /1, with a card erased in between."""
     dataset, kinds = HeldDataset(), tuple[DatasetRecord, Notes, dict[str, np.ndarray]]
-    dataset.record, notes, dataset.files = packing.unpack(packing.as_array(STORED.read_bytes()), kinds)
+    dataset.record, notes, dataset.files = stored_format.unpack(
+        stored_format.as_array(STORED.read_bytes()), kinds
+    )
     dataset.added, dataset.erased = list(notes.added), notes.erased
     cells = {("José", "Ash", 5, 7): 1, ("José", "Oak", 49, 2): 1}
     card = {("00A1B2C3D4F5A6B7", "Oak", 8, 1): 2, ("00A1B2C3D4F5A6B7", "Elm", 167, 2): 0.5}

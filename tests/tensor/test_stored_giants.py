@@ -10,8 +10,8 @@ from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.protocol.changes import compaction
 from elastic_cp.protocol.windows import parts
 from elastic_cp.tensor.blocks import builder
-from elastic_cp.tensor.stored import giants, opening, rewriting
-from elastic_cp.tensor.tiles import waiting
+from elastic_cp.tensor.stored import giants, range_rewrite, window_opener
+from elastic_cp.tensor.tiles import tile_buffer
 from tests.simulation.spills import small_pool
 from tests.tensor import feeds, test_long_keys, test_stored
 from tests.tensor.reading_support import write
@@ -44,16 +44,16 @@ def test_any_history_keeps_exactly_the_rows_that_count(tmp_path, monkeypatch, sm
 def test_any_history_holds_with_giants_in_several_files_and_all_spilled(tmp_path, monkeypatch, small, seed):
     def tiny(**options):
         dataset = HeldDataset(**options)
-        dataset.pool = small_pool(20 * waiting.BUDGET_BYTES_A_ROW)
+        dataset.pool = small_pool(20 * tile_buffer.BUDGET_BYTES_A_ROW)
         dataset.pool_for_loading = lambda *_: dataset.pool
         return dataset
 
     make_giants(monkeypatch, seed)
-    monkeypatch.setattr(rewriting, "FILE_BYTES", 200)
+    monkeypatch.setattr(range_rewrite, "FILE_BYTES", 200)
     monkeypatch.setattr(parts, "SPILLED_SHARE", 0)
     monkeypatch.setattr(parts, "SPILLED_AT_ONCE", 50)
-    monkeypatch.setattr(waiting, "LEAST_OPENED_ROWS", 20)
-    monkeypatch.setattr(opening, "BUCKET_ROWS", 10)
+    monkeypatch.setattr(tile_buffer, "LEAST_OPENED_ROWS", 20)
+    monkeypatch.setattr(window_opener, "BUCKET_ROWS", 10)
     monkeypatch.setattr(test_stored, "HeldDataset", tiny)
     test_stored.test_any_history_keeps_exactly_the_rows_that_count(tmp_path, small, seed)
 
@@ -78,12 +78,12 @@ def taps(path, rows, first=0):
 
 
 def test_one_cards_week_is_cut_into_files(monkeypatch, tmp_path):
-    for module in (rewriting, compaction):
+    for module in (range_rewrite, compaction):
         monkeypatch.setattr(module, "FILE_BYTES", 10_000)
     monkeypatch.setattr(compaction.extent, "FILE_BYTES", 10_000)
     dataset = spilling(modes=["card", "stop", "time"])
     dataset.add([taps(tmp_path / "taps.parquet", 30_000)], 1)
-    assert max(map(len, dataset.files.values())) < 3 * rewriting.FILE_BYTES
+    assert max(map(len, dataset.files.values())) < 3 * range_rewrite.FILE_BYTES
     files = dataset.record.tile_files
     assert not list(compaction.due(files))
     few = replace(files[0].file, stored=replace(files[0].file.stored, size=40))
@@ -92,7 +92,7 @@ def test_one_cards_week_is_cut_into_files(monkeypatch, tmp_path):
 
 
 def test_a_fit_does_not_hold_all_packed_rows_of_a_card(monkeypatch, tmp_path):
-    monkeypatch.setattr(opening, "BUCKET_ROWS", 10_000)
+    monkeypatch.setattr(window_opener, "BUCKET_ROWS", 10_000)
     monkeypatch.setattr(parts, "SPILLED_AT_ONCE", 100_000)
     rows, rng = 1_000_000, np.random.default_rng(0)
     columns = {"card": rng.integers(0, 500, rows) * (rng.random(rows) < 0.01)}

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from elastic_cp.client.options import with_list_read
 from elastic_cp.cluster.storage.spills import SpillFolder
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.load.sums import total_of
 from elastic_cp.resources import thread_pool
 from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.input.batch_reader import read_piece, read_schemas
 from elastic_cp.tensor.input.files import list_files
-from elastic_cp.tensor.input.reading import read_piece, read_schemas
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
@@ -24,7 +24,7 @@ from elastic_cp.tensor.sums import tables
 from elastic_cp.tensor.sums.outages import with_outages
 from elastic_cp.tensor.sums.tables import DAY, HOUR, planned
 from elastic_cp.tensor.sums.tally import summed_modes
-from elastic_cp.tensor.tiles import waiting
+from elastic_cp.tensor.tiles import tile_buffer
 from tests.simulation.spills import small_pool
 
 from .stored_support import HeldDataset
@@ -60,7 +60,7 @@ def loaded(path, rows, counts=(1, 1, 1, 1), slice_mode=0, pool=None, public=(), 
         read = read_piece(files[0], piece, schema, options, lambda _: None)
         for block, chunk in split(of_piece(read, piece, piece), form).items():
             builders[block].add(chunk)
-    return total_of([packing.pack(each.sums()) for each in builders], len(builders)), schema, options
+    return total_of([stored_format.pack(each.sums()) for each in builders], len(builders)), schema, options
 
 
 def assert_exact(sums, rows, value=None):
@@ -114,7 +114,7 @@ def test_the_long_mode_has_an_axis_only_if_it_names_nobody(tmp_path):
 
 @pytest.mark.parametrize("slice_mode", [0, 1, 2])
 def test_cells_that_are_opened_in_parts_are_summed_alike(tmp_path, monkeypatch, slice_mode):
-    monkeypatch.setattr(waiting, "LEAST_OPENED_ROWS", 200)
+    monkeypatch.setattr(tile_buffer, "LEAST_OPENED_ROWS", 200)
     rows = taps(3, stations=2, cards=2).assign(fare=0)
     rows["time"] = rows.time.dt.floor("D") + pd.Timedelta(hours=8)
     pool, modes = small_pool(10**4, disk=SpillFolder(tmp_path)), ["card", "station", "time:hour", "fare"]

@@ -11,11 +11,11 @@ import pytest
 from elastic_cp.client.options import checked
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.columns.timestamps import on_service_days
-from elastic_cp.tensor.input.unknown import gathering
+from elastic_cp.tensor.input.unknown import list_union
+from elastic_cp.tensor.input.unknown.cell_weights import Folding
 from elastic_cp.tensor.input.unknown.darkness import Darkness
 from elastic_cp.tensor.input.unknown.declared import FOREVER
-from elastic_cp.tensor.input.unknown.folding import Folding
-from elastic_cp.tensor.input.unknown.matching import matched
+from elastic_cp.tensor.input.unknown.mode_match import matched
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 MONDAY, DAYS, STEP = datetime.datetime(2025, 3, 3), 9, datetime.timedelta(minutes=10)
@@ -228,10 +228,10 @@ def test_a_later_list_adds_ranges_ends_them_and_takes_them_back():
         ("C", "2025-03-03", "2025-03-04", 1),
         ("B", "2025-03-08", None),
     )
-    both = gathering.of_add(first, second, schema_of(), options_of(None))
+    both = list_union.of_add(first, second, schema_of(), options_of(None))
     assert ranges_in(options_of(both)) == [
         ("A", "03-03 00:00", "03-06 00:00", 0),
         ("B", "03-03 00:00", "03-04 00:00", 0),
         ("B", "03-08 00:00", "", 0),
     ]
-    assert gathering.of_add(both, second, schema_of(), options_of(None)) == both
+    assert list_union.of_add(both, second, schema_of(), options_of(None)) == both

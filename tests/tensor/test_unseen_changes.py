@@ -14,7 +14,7 @@ from tests.cli.dataset_support import FITTED, STORED, day, taps, write
 
 
 def test_without_an_id_rows_count_if_each_files_own_repeats_explain_those_between(tmp_path):
-    """Companions who are dealt to two files give the same bytes."""
+    """Companions who are partitioned to two files give the same bytes."""
     rows = [{name: row[name] for name in STORED} for row in taps(0, 10_000)]
     write(tmp_path / "a.csv", rows[:5000] + rows[:100])
     write(tmp_path / "b.csv", rows[4950:] + rows[-100:])

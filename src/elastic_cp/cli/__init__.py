@@ -11,7 +11,17 @@ from typing import Any
 
 import typer
 
-from elastic_cp.cli import analysis, assigning, clusters, data, datasets, erasing, fitting, jobs, results
+from elastic_cp.cli import (
+    analysis,
+    assign_command,
+    clusters,
+    data,
+    datasets,
+    erase_command,
+    fit_commands,
+    jobs,
+    results,
+)
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
 from elastic_cp.errors import ElasticError, InputError, Stalled, require_local, require_utf8
 from elastic_cp.version import __version__
@@ -20,19 +30,19 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 
 _LISTS = ("--modes", "--key", "--columns", "--missing", "--closed", "--unknown", "--fix", "--by")
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Fit": (fitting.demo, data.generate, data.inspect, fitting.fit, fitting.submit),
+    "Fit": (fit_commands.demo, data.generate, data.inspect, fit_commands.fit, fit_commands.submit),
     "Results": (
         results.export,
         results.verify,
         results.report,
-        assigning.assign,
+        assign_command.assign,
         analysis.changes,
         results.anomalies,
         analysis.expected,
         analysis.score,
         analysis.track,
         results.strip,
-        erasing.erase,
+        erase_command.erase,
     ),
     "Jobs": (
         jobs.status,

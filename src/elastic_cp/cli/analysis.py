@@ -8,8 +8,8 @@ from typer import Argument, Exit, Option
 
 from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.job_display import watching
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
-from elastic_cp.cli.watching import watching
 from elastic_cp.errors import STALL_TIMEOUT_S
 
 
@@ -32,10 +32,10 @@ def expected(
     as_json: p.Json = False,
 ) -> None:
     """Write what the model expects in each cell of some modes, as if every cell had been observed."""
-    from elastic_cp.client.api import expecting
+    from elastic_cp.client.api import expectations
 
     with warnings.catch_warnings(record=True) as notes:
-        expecting.expected(
+        expectations.expected(
             result_dir,
             by.split(","),
             out=out,
@@ -74,12 +74,12 @@ def score(
     as_json: p.Json = False,
 ) -> None:
     """Say how well a result's patterns explain INPUT, with its riders fitted to them."""
-    from elastic_cp.client.api import scoring
+    from elastic_cp.client.api import score_job
 
     options = flags.options()
     options["time_limit"] = time_limit
     with warnings.catch_warnings(record=True) as notes, watching(cluster) as on_status:
-        found = scoring.score(
+        found = score_job.score(
             result_dir,
             inputs,
             mode=mode,
@@ -180,10 +180,10 @@ def track(
     as_json: p.Json = False,
 ) -> None:
     """Follow each component through a series of results, and flag those that drift from the first."""
-    from elastic_cp.client.api import tracking
+    from elastic_cp.client.api import track_output
 
     with warnings.catch_warnings(record=True) as notes:
-        rows = tracking.track(results, out=out or ()).to_pylist()
+        rows = track_output.track(results, out=out or ()).to_pylist()
     for note in notes:
         say(str(note.message))
     if as_json:

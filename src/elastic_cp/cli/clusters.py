@@ -190,7 +190,7 @@ def resume(
     """Start the ledger without the hosts that it waits for, or go on after it has gone back."""
     import asyncio
 
-    from elastic_cp.cluster.ledger.operating import resume_ledger
+    from elastic_cp.cluster.ledger.operator_commands import resume_ledger
 
     asyncio.run(resume_ledger(ClusterConfig.load(cluster), lose_history=lose_history))
     answer("the ledger has resumed")

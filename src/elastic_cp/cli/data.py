@@ -10,8 +10,8 @@ from typer import Argument, Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.job_display import value_line
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line
-from elastic_cp.cli.watching import value_line
 from elastic_cp.client.wording import size
 from elastic_cp.errors import InputError
 

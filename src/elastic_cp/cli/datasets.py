@@ -9,8 +9,8 @@ import typer
 from typer import Argument, Option
 
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.job_display import change_line, showing_stalls, watching
 from elastic_cp.cli.output import answer, answer_json, answer_table, say
-from elastic_cp.cli.watching import change_line, showing_stalls, watching
 from elastic_cp.client.wording import size
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, LargeDrop
 

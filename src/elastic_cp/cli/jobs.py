@@ -8,8 +8,15 @@ from typer import Argument, Option
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.job_display import (
+    announce,
+    change_line,
+    showing_stalls,
+    status_line,
+    tensor_lines,
+    watching,
+)
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
-from elastic_cp.cli.watching import announce, change_line, showing_stalls, status_line, tensor_lines, watching
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
 from elastic_cp.errors import STALL_TIMEOUT_S

@@ -12,7 +12,7 @@ from elastic_cp.client.tables import Coordinates, as_table
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.columns.timestamps import check_time_options
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.input.unknown.reading import read_list
+from elastic_cp.tensor.input.unknown.list_reader import read_list
 from elastic_cp.tensor.source import InputOptions
 
 SPELLING = ("modes", "date_order", "time_format", "missing")

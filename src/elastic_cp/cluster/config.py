@@ -193,7 +193,7 @@ class ClusterConfig:
             from elastic_cp.cluster.ledger.sqlite_ledger import SqliteLedger
 
             return SqliteLedger(self.sqlite_path)
-        from elastic_cp.cluster.ledger.following import FollowingLedger
+        from elastic_cp.cluster.ledger.host_updates import FollowingLedger
 
         return FollowingLedger(self, self.caller_tls)
 

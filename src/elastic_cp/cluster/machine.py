@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from elastic_cp import resources
-from elastic_cp.cluster import belonging, removed_nodes, stopping
+from elastic_cp.cluster import cluster_identity, removed_nodes, shutdown_signals
 from elastic_cp.cluster.config import DEFAULT_GRACE_S, ClusterConfig
 from elastic_cp.cluster.data_disks import DataDisks
 from elastic_cp.cluster.ledger import host_list, prerequisites
@@ -84,7 +84,7 @@ async def _until_stopped(config: ClusterConfig, data_dir: Path, options: Machine
             with contextlib.suppress(InputError):  # `keep_file_current` reports it.
                 await host_list.record(config)
 
-    stopped = stopping.until_stopped(config, data_dir, options.grace_s)
+    stopped = shutdown_signals.until_stopped(config, data_dir, options.grace_s)
     await _until_one_ends(stopped, keep_serving(), host_list.keep_file_current(config))
 
 
@@ -125,7 +125,7 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
     disks = DataDisks.of_machine(data_dir, is_ledger_host=ledger_host is not None)
 
     def look_at_nodes() -> tuple[DataDisks, list[NodePlan]]:
-        belonging.require_own(config, data_dir)
+        cluster_identity.require_own(config, data_dir)
         found = DataDisks.of_nodes(data_dir)
         return found, _plan_nodes(config, data_dir, options, address, listen, ledger_host)
 
@@ -156,8 +156,8 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
             (node_disks, nodes), is_first = await asyncio.to_thread(look_at_nodes), False
 
     async def use_directory() -> None:
-        await belonging.require_own_ledger(config, data_dir)
-        belonging.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
+        await cluster_identity.require_own_ledger(config, data_dir)
+        cluster_identity.note_as_own(config, data_dir, is_ledger_host=etcd is not None)
         folders = await asyncio.to_thread(NodeDisks, records, nodes)
         plan = Plan(
             cluster_file=str(config.path),
@@ -175,7 +175,7 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
             await folders.release()
 
     async def note_ledger() -> None:
-        await belonging.note_ledger(config, data_dir)
+        await cluster_identity.note_ledger(config, data_dir)
         await asyncio.Future()
 
     lock = await _claim(data_dir)

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from elastic_cp.cluster import declaring
+from elastic_cp.cluster import folder_declarations
 from elastic_cp.cluster.config import (
     DEFAULT_LEDGER_PORT,
     DEFAULT_NODE_PORT,
@@ -49,7 +49,7 @@ def init(
     data_folders: Sequence[Path | str] = (),
     node_port: int = DEFAULT_NODE_PORT,
     *,
-    local_folders: declaring.LocalFolders | None = None,
+    local_folders: folder_declarations.LocalFolders | None = None,
     markers: Sequence[Path | str] = (),
 ) -> ClusterConfig:
     """Each ledger host is `host` or `host:port`. Never replaces an existing cluster's file or keys.
@@ -69,13 +69,15 @@ def init(
     for taken in (path, keys.folder):
         if taken.exists():
             raise InputError(f"{taken} exists already; new keys would lock out the cluster that uses it")
-    said = declaring.stamped(declaring.checked(data_folders, local_folders or {}, markers))
-    declaring.require_folders_of(said.markers, said)
+    said = folder_declarations.stamped(
+        folder_declarations.checked(data_folders, local_folders or {}, markers)
+    )
+    folder_declarations.require_folders_of(said.markers, said)
     file = ClusterFile(
         format=FORMAT,
         id=secrets.token_hex(8),
         ledger_hosts=tuple(sockets.join_address(host, port) for host, port in members),
-        data_folders=declaring.prefixes_among(data_folders),
+        data_folders=folder_declarations.prefixes_among(data_folders),
         folders=said.folders,
         markers=said.markers,
         node_port=node_port,

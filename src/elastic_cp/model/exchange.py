@@ -26,7 +26,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     final: bool = False
     """With `refit`: no training follows, so negligible entries may be set to zero."""
     look: bool = False
-    """With `final`: only gauge, and propose nothing. That tells whether the last refit is due."""
+    """With `final`: only estimate the progress, and propose nothing.
+
+    That tells whether the last refit is due.
+    """
     seconds: float | None = None
     """Under a time limit. A refit makes only as many rounds as this allows, and at least one. A period that
     the user gave ends after it."""
@@ -53,19 +56,22 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """For `elastic`, the spring's strength; for `tied`, the part of the way that a replica is pulled in."""
     tolerance: float = 1.0
     """Poisson: multiplies the tolerances to which a slice's own row is fitted."""
-    gauge: bool = True
+    progress_estimate: bool = True
     """Whether to report how well the center fits."""
     thorough: bool = False
-    """Visit every absent cell, or draw far more of them, to confirm a rest that a small sample has shown."""
+    """Visit every absent cell, or draw far more of them, to confirm convergence that a small sample has
+    shown.
+    """
 
 
-class Gauge(msgspec.Struct, frozen=True, eq=False):
+class ProgressEstimate(msgspec.Struct, frozen=True, eq=False):
     """How well the center that a period started from fits a fixed sample of the block, at any fixed scale."""
 
     loss: float
     """With the ridge penalty."""
     null: float
-    """Raised by what the gauge cannot resolve, so that rounding is never a large part of a gain."""
+    """Raised by what the progress estimate cannot resolve, so that rounding is never a large part of a gain.
+    """
     groups: np.ndarray | None = None
     """What it gains on the null model in each group of slices."""
     saturated: float = 0.0
@@ -76,7 +82,10 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """What a worker tells the controller with an exchange. Small: no factor rows."""
 
     turn: int | None = None
-    """The plan's, if the gauge depends on the shared rows alone. A late one then tells of the past."""
+    """The plan's, if the progress estimate depends on the shared rows alone.
+
+    A late one then tells of the past.
+    """
     seconds: float = 0.0
     """Time spent in `train`."""
     entries: int = 0
@@ -86,12 +95,14 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     stride: float = 1.0
     """How many synchronous passes would move the center as far as this period does."""
     precise: bool = True
-    """Whether such periods come to rest where synchronous passes do, so that a smaller step gains nothing."""
+    """Whether such periods converge where synchronous passes do, so that a smaller step gains nothing."""
     drowned: bool = False
-    """Whether giant slices keep the steps from fitting the others, so that a rest is no convergence."""
+    """Whether giant slices keep the steps from fitting the others, so that a stationary point is no
+    convergence.
+    """
     finite: bool = True
     """False if a proposal holds a NaN or an infinity."""
-    gauge: Gauge | None = None
+    progress_estimate: ProgressEstimate | None = None
     mass: np.ndarray | None = None
     """Poisson: what the proposal adds to each component's count."""
     spread: float = 0.0
@@ -129,7 +140,7 @@ class Verdict(enum.Enum):
     CONVERGED = enum.auto()
     """After this step the center is final, with private rows refitted to the final shared rows."""
     STOPPED = enum.auto()
-    """As CONVERGED, but the time ran out first, or the fit came to rest short of an optimum."""
+    """As CONVERGED, but the time ran out first, or the fit converged short of an optimum."""
 
 
 class Decision(msgspec.Struct, frozen=True, kw_only=True):
@@ -142,7 +153,7 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True):
     may_save: bool = True
     """Whether the center after this step is worth keeping as a version."""
     doubt: str | None = None
-    """With STOPPED, for the user: why a rest would prove nothing."""
+    """With STOPPED, for the user: why a stationary point would prove nothing."""
 
 
 class Score(msgspec.Struct, frozen=True):

@@ -100,7 +100,7 @@ def _library() -> ctypes.CDLL:
     library.poisson_advance.argtypes = [state, integer]
     library.poisson_end_batch.argtypes = library.poisson_unspill.argtypes = [state]
     library.poisson_likelihood.argtypes = [state, ctypes.c_double]
-    library.poisson_gauge.argtypes = [state, integer, pointer]
+    library.poisson_progress_estimate.argtypes = [state, integer, pointer]
     library.poisson_column_sums.argtypes = [pointer, *(integer,) * 4, pointer]
     term = (pointer, integer, pointer)
     library.poisson_mix.argtypes = [pointer, integer, *term, *term, ctypes.c_float, *(integer,) * 3]
@@ -262,7 +262,10 @@ class Kernel:
         state.slice_floor = inner.floor / self._rank
 
     def set_shared(self, shared: Sequence[Array]) -> None:
-        """Makes them the replica, which is all that `refit` and `gauge` need. Their scales do not matter."""
+        """Makes them the replica, which is all that `refit` and `progress_estimate` need.
+
+        Their scales do not matter.
+        """
         scales = [math.sqrt(len(rows)) / (column_sums(rows, self._state.threads) + 1e-30) for rows in shared]
         self._put("rows", zip(shared, scales, strict=True), ROW_FLOOR)
 
@@ -439,10 +442,10 @@ class Kernel:
         """The shared rows as the slices see them, up to each column's scale."""
         return self._by_mode("rows")
 
-    def gauge(self, slices: int) -> Array:
+    def progress_estimate(self, slices: int) -> Array:
         """Fits the leading slices' rows, and returns each one's loss, with the values in mean values."""
         losses = np.empty(slices)
-        _library().poisson_gauge(self._state, slices, losses.ctypes.data)
+        _library().poisson_progress_estimate(self._state, slices, losses.ctypes.data)
         return losses
 
     def log_likelihood(self, own: Array, shared: Sequence[Array], guard: float) -> float:

@@ -65,7 +65,7 @@ class Loss:
 
     @property
     def closed_form(self) -> bool:
-        """Whether the absent cells' cost has one, so that no step or gauge has to draw any."""
+        """Whether the absent cells' cost has one, so that no step or progress estimate has to draw any."""
         return self.near_zero is not None and math.isinf(self.near_zero.reach)
 
     @property
@@ -139,7 +139,9 @@ class Loss:
         return position, self._cause(float(values[position]))
 
     def check_tensor(self, shape: tuple[int, ...], totals: Totals, unknown_cells: int = 0) -> None:
-        """Refuses a tensor that is too faint to fit, or whose absent cells the loss cannot take as zeros."""
+        """Refuses a tensor that is too ill-conditioned to fit, or whose absent cells the loss cannot take as
+        zeros.
+        """
         if 0 < totals.largest < 1 / self._largest:
             raise InputError(
                 f"the largest value, {totals.largest:g}, is below the limit of {1 / self._largest:g} "

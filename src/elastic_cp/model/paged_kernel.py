@@ -69,9 +69,9 @@ class PagedKernel(Kernel):
             self._next = end
         return done
 
-    def gauge(self, slices: int) -> Array:
-        gauge = super().gauge
-        return np.concatenate([np.empty(0), *map(gauge, self._windows(slices))])
+    def progress_estimate(self, slices: int) -> Array:
+        progress_estimate = super().progress_estimate
+        return np.concatenate([np.empty(0), *map(progress_estimate, self._windows(slices))])
 
     def _likelihood(self, guard: float) -> float:
         likelihood = _library().poisson_likelihood

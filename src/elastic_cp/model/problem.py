@@ -74,7 +74,8 @@ class Problem(msgspec.Struct, frozen=True, kw_only=True):
     is_masked: bool = False
     """Whether some cells have a weight below 1."""
     thorough: bool = False
-    """Only within a replica or a controller: whether it is confirming a rest, as `Plan.thorough` orders."""
+    """Only within a replica or a controller: whether it is confirming convergence, as `Plan.thorough` orders.
+    """
 
     @property
     def blocks(self) -> int:

@@ -9,20 +9,21 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol.access import keys
-from elastic_cp.protocol.access.leaving import leave
-from elastic_cp.protocol.access.rendering import Render, Renderer
+from elastic_cp.protocol.access.departure import leave
+from elastic_cp.protocol.access.shard_renderer import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
+from elastic_cp.protocol.assignment import messages as reassigning
+from elastic_cp.protocol.assignment import momentum, range_transfer
 from elastic_cp.protocol.changes import (
+    changed_files,
     cut_times,
     late_options,
     lost_zeros,
     receipts,
     speller,
-    trimming,
 )
 from elastic_cp.protocol.changes import messages as changes
 from elastic_cp.protocol.changes.rewriter import Rewriting
-from elastic_cp.protocol.core.forwarding import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, TryPath, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
@@ -30,9 +31,8 @@ from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelines, span
+from elastic_cp.protocol.core.tree_calls import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.watched_disk import GetDiskWait, WatchedDisk
-from elastic_cp.protocol.dealing import joining, momentum
-from elastic_cp.protocol.dealing import messages as dealing
 from elastic_cp.protocol.epochs.handouts import PassOn, pass_on
 from elastic_cp.protocol.epochs.messages import Confirm, GetRoom, Open, Opened
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
@@ -43,17 +43,17 @@ from elastic_cp.protocol.listing.lister import Lister
 from elastic_cp.protocol.listing.manifests import CheckClaims
 from elastic_cp.protocol.load import messages as load
 from elastic_cp.protocol.load import notes
-from elastic_cp.protocol.load.borrowing import borrow
+from elastic_cp.protocol.load.block_store import Keeping
 from elastic_cp.protocol.load.drafts import Drafts
-from elastic_cp.protocol.load.keeping import Keeping
 from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.load.opener import OpenWindow, open_window
 from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.load.remote_reads import borrow
 from elastic_cp.protocol.load.repeats import SampleRows, SampleVariety, SumRows
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.load.spellings import SearchKeys
-from elastic_cp.protocol.nodes.following import Following
-from elastic_cp.protocol.nodes.greeting import keep_greeting
+from elastic_cp.protocol.nodes.early_connections import keep_greeting
+from elastic_cp.protocol.nodes.heartbeat_sender import Following
 from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
 from elastic_cp.protocol.nodes.messages import EnterSlow, GetSpeed, Leave
 from elastic_cp.protocol.nodes.speeds import enter_slow, tell_speed
@@ -61,14 +61,14 @@ from elastic_cp.protocol.nodes.usage import GetUsage, tell_usage
 from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage import messages as storage
+from elastic_cp.protocol.storage.garbage_collection import Retentions
 from elastic_cp.protocol.storage.pieces import Pieces
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.protocol.storage.sweeping import Retentions
 from elastic_cp.protocol.train import messages as train
-from elastic_cp.protocol.train.announcing import Announcing
+from elastic_cp.protocol.train.announcements import Announcing
 from elastic_cp.protocol.train.owner import Rows
-from elastic_cp.protocol.train.predicting import gather_and_fit
-from elastic_cp.protocol.train.serving import ReadToSave, Serving
+from elastic_cp.protocol.train.predictive_scores import gather_and_fit
+from elastic_cp.protocol.train.shard_server import ReadToSave, Serving
 from elastic_cp.protocol.train.whole_scores import ScoreWhole, score_whole
 from elastic_cp.protocol.train.worker import Working
 from elastic_cp.protocol.windows.parts import GetParts, Parts
@@ -124,9 +124,9 @@ class Roles:
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
             GetShareDone: functools.partial(share_done, session),
-            dealing.PutOffCopies: functools.partial(joining.put_off_copies, session),
-            dealing.GetPace: functools.partial(joining.tell_pace, session),
-            dealing.CountSlices: functools.partial(joining.count_slices, session),
+            reassigning.PutOffCopies: functools.partial(range_transfer.put_off_copies, session),
+            reassigning.GetPace: functools.partial(range_transfer.tell_pace, session),
+            reassigning.CountSlices: functools.partial(range_transfer.count_slices, session),
             changes.GetCancelled: rewriting.get_cancelled,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.
@@ -158,11 +158,14 @@ class Roles:
             load.MeasureBaseline: (labeller.measure_baseline, ()),
             load.FetchBlocks: (keeping.fetch_blocks, ()),
             load.SaveBlock: (keeping.save_block, ("block", "attempt")),
-            dealing.JoinRanges: (functools.partial(joining.join_ranges, session), ()),
+            reassigning.JoinRanges: (functools.partial(range_transfer.join_ranges, session), ()),
             momentum.GetMomentum: (functools.partial(momentum.get_momentum, session), ("block",)),
             momentum.TakeMomentum: (functools.partial(momentum.take_momentum, session), ()),
-            dealing.DropRanges: (functools.partial(joining.drop_ranges, session), ()),
-            dealing.SaveRanges: (functools.partial(joining.save_ranges, session), ("block", "attempt")),
+            reassigning.DropRanges: (functools.partial(range_transfer.drop_ranges, session), ()),
+            reassigning.SaveRanges: (
+                functools.partial(range_transfer.save_ranges, session),
+                ("block", "attempt"),
+            ),
             PassOn: (functools.partial(pass_on, session), ("checksum",)),
             OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
@@ -193,8 +196,8 @@ class Roles:
                 functools.partial(lost_zeros.show_zeros, session, parts),
                 ("block", "mode"),
             ),
-            trimming.SumStoredRows: (
-                functools.partial(trimming.sum_stored_rows, session, parts),
+            changed_files.SumStoredRows: (
+                functools.partial(changed_files.sum_stored_rows, session, parts),
                 ("block", "summed"),
             ),
             changes.SaveNotes: (rewriting.save_notes, ("path",)),
@@ -289,9 +292,11 @@ class Node:
             keys.DropKeys: of_sums.drop,
             listing.HashInput: self._reader.hash_input,
             load.HashFiles: self._reader.hash_files,
-            dealing.ListRanges: lambda request: joining.list_ranges(self._holder(request), request),
-            dealing.GetRange: lambda request: joining.get_range(self._holder(request), request),
-            dealing.EndWork: self._end_work,
+            reassigning.ListRanges: lambda request: range_transfer.list_ranges(
+                self._holder(request), request
+            ),
+            reassigning.GetRange: lambda request: range_transfer.get_range(self._holder(request), request),
+            reassigning.EndWork: self._end_work,
             GetParts: self._parts.get,
             CheckClaims: self._reader.check_claims,
             Render: self._render,
@@ -328,12 +333,12 @@ class Node:
             raise Refused("stale", f"{self._host.me.id} is not in epoch {epoch.number}")
         return roles.handle
 
-    def _holder(self, request: dealing.ListRanges | dealing.GetRange) -> Session | None:
+    def _holder(self, request: reassigning.ListRanges | reassigning.GetRange) -> Session | None:
         """The session with the blocks of that layout. Its epoch may have ended."""
         roles = self._roles.get(request.job)
         return roles.session if roles and roles.session.opened.layout_epoch == request.layout_epoch else None
 
-    async def _end_work(self, request: dealing.EndWork) -> None:
+    async def _end_work(self, request: reassigning.EndWork) -> None:
         if (roles := self._roles.get(request.job)) and roles.session.epoch.number < request.before_epoch:
             roles.session.scope.close()
             roles.searches.keep_only(())

@@ -17,8 +17,8 @@ import pyarrow.parquet as pq
 
 from elastic_cp import resources
 from elastic_cp.errors import InputError
-from elastic_cp.synthetic import writing
-from elastic_cp.synthetic.changing import CHANGES, ChangingWeek
+from elastic_cp.synthetic import output_folder
+from elastic_cp.synthetic.hard_weeks import CHANGES, ChangingWeek
 from elastic_cp.synthetic.lines import Lines
 from elastic_cp.synthetic.neighbourhoods import Neighbourhoods
 from elastic_cp.synthetic.standin import StandIn
@@ -72,7 +72,7 @@ def generate(
     week: int = 0,
     part: tuple[int, int] | None = None,
     threads: int | None = None,
-    progress: writing.Progress | None = None,
+    progress: output_folder.Progress | None = None,
 ) -> Generated:
     """Write a synthetic week of taps. Its entries do not depend on `part` or `threads`.
 
@@ -81,7 +81,7 @@ def generate(
     `part=(i, n)` writes only the i-th of n parts, counted from 0; the parts may share a folder. A part of a
     small tensor may be empty. `progress` is told the files written and the files in all.
     """
-    index, parts = writing.checked_part(riders, stations, seed, week, part, threads)
+    index, parts = output_folder.checked_part(riders, stations, seed, week, part, threads)
     if kind not in KINDS:
         raise InputError(f"unknown kind {kind!r}; the kinds are {', '.join(KINDS)}")
     if unknown := sorted(set(changes) - set(CHANGES)):
@@ -94,13 +94,13 @@ def generate(
     meta = {"format": FORMAT, "shape": list(shape), "seed": seed, "week": week, "parts": parts}
     if kind != "stand-in":
         meta |= {"kind": kind, "changes": sorted(set(changes))}
-    with writing.claimed(folder, meta):
+    with output_folder.claimed(folder, meta):
         world = riders, stations, seed, week
         tensor: Week[Any] = StandIn(*world) if kind == "stand-in" else _HARD_KINDS[kind](*world, changes)
         expected = tensor.expected_entries()
         plans = _plan_files(expected, index, parts)
         writes = [partial(_write_file, folder / plan.name, tensor, plan) for plan in plans]
-        nnz = sum(writing.in_threads(writes, threads or _useful_threads(expected), progress))
+        nnz = sum(output_folder.in_threads(writes, threads or _useful_threads(expected), progress))
     files = tuple(folder / plan.name for plan in plans)
     return Generated(folder, shape, files, nnz, sum(file.stat().st_size for file in files))
 
@@ -130,7 +130,7 @@ def _write_file(path: Path, tensor: Week[Any], plan: _FilePlan) -> int:
     rows = 0
     # Riders ascend and the other columns have few values, so bit-packing leaves little to compress.
     with (
-        writing.whole(path) as draft,
+        output_folder.whole(path) as draft,
         pq.ParquetWriter(
             draft,
             _SCHEMA,

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from elastic_cp.synthetic.changing import ChangingWeek, RidersOfKinds
+from elastic_cp.synthetic.hard_weeks import ChangingWeek, RidersOfKinds
 from elastic_cp.synthetic.weeks import DAYS, FARES
 
 KINDS = 7

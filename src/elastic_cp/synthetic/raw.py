@@ -14,7 +14,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
 from elastic_cp.errors import InputError
-from elastic_cp.synthetic import writing
+from elastic_cp.synthetic import output_folder
 from elastic_cp.synthetic.feed import SCHEMA, Feed, Trouble, date_of
 from elastic_cp.synthetic.weeks import DAYS
 
@@ -56,18 +56,18 @@ def generate_raw(
     seed: int = 0,
     part: tuple[int, int] | None = None,
     threads: int | None = None,
-    progress: writing.Progress | None = None,
+    progress: output_folder.Progress | None = None,
 ) -> RawTaps:
     """Write a row for each tap of so many `weeks`, from `week` on. A week has the same taps in any such call.
 
     `late`, `repeated` and `corrected` are shares of the taps, and `outages` is one of the stations' hours.
     The other arguments are those of `generate`.
     """
-    index, parts = writing.checked_part(cards, stations, seed, week, part, threads)
-    writing.check_range("the number of weeks", weeks, 1, writing.MAX_WEEK + 1 - week)
+    index, parts = output_folder.checked_part(cards, stations, seed, week, part, threads)
+    output_folder.check_range("the number of weeks", weeks, 1, output_folder.MAX_WEEK + 1 - week)
     trouble = Trouble(*map(float, (late, repeated, corrected, outages)))
     for name, share in asdict(trouble).items():
-        writing.check_range(f"the share for --{name}", share, 0, 1)
+        output_folder.check_range(f"the share for --{name}", share, 0, 1)
     if late + repeated + corrected > 1:
         raise InputError("the shares for --late, --repeated and --corrected add up to more than 1")
     if format not in _WRITERS:
@@ -75,19 +75,19 @@ def generate_raw(
 
     folder, days = Path(folder), range(week * DAYS, (week + weeks) * DAYS)
     meta = {"raw": FORMAT, "cards": cards, "stations": stations, "seed": seed, "week": week, "weeks": weeks}
-    with writing.claimed(folder, {**meta, "files": format, "parts": parts, **asdict(trouble)}):
+    with output_folder.claimed(folder, {**meta, "files": format, "parts": parts, **asdict(trouble)}):
         feed = Feed(cards, stations, seed, days, trouble)
         plans = {
             folder / f"{name}.{format}": batches for name, batches in _plan_files(feed, days)[index::parts]
         }
         writes = [partial(_write_file, path, format, feed, batches) for path, batches in plans.items()]
-        counted = sum(writing.in_threads(writes, threads, progress), Counter[str]())
+        counted = sum(output_folder.in_threads(writes, threads, progress), Counter[str]())
         totals = {name: counted[name] for name in _TOTALS}
         if outages:
-            with writing.whole(folder / "_outages.csv") as draft, draft.open("wb") as file:
+            with output_folder.whole(folder / "_outages.csv") as draft, draft.open("wb") as file:
                 file.write(b"station,start,end\n")
                 file.writelines(_as_text(feed.outages(day)) for day in days)
-        with writing.whole(folder / f"_totals{f'-{index}' * (parts > 1)}.json") as draft:
+        with output_folder.whole(folder / f"_totals{f'-{index}' * (parts > 1)}.json") as draft:
             draft.write_text(json.dumps(totals) + "\n")
         return RawTaps(folder, tuple(plans), sum(path.stat().st_size for path in plans), **totals)
 
@@ -111,7 +111,7 @@ def _write_file(path: Path, format: str, feed: Feed, batches: range) -> Counter[
         totals["rows"] += table.num_rows
         return table
 
-    with writing.whole(path) as draft:
+    with output_folder.whole(path) as draft:
         _WRITERS[format](draft, filter(len, map(table_of, batches)))
     return totals
 

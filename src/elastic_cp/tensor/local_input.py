@@ -9,8 +9,8 @@ from operator import or_
 
 from elastic_cp import resources
 from elastic_cp.tensor.blocks.builder import BlockBuilder
-from elastic_cp.tensor.input import reading
-from elastic_cp.tensor.input.reading import FirstBad, Piece
+from elastic_cp.tensor.input import batch_reader
+from elastic_cp.tensor.input.batch_reader import FirstBad, Piece
 from elastic_cp.tensor.labelling.pairs import Probes, Search, of_the_key, probed, vouched_for
 from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
@@ -34,7 +34,7 @@ class LocalInput:
         pool: Executor,
     ) -> None:
         self.files = sorted(files, key=lambda file: file.path)
-        self.pieces = reading.pieces_of(self.files)
+        self.pieces = batch_reader.pieces_of(self.files)
         self._schema, self._options, self._first_bad, self._pool = schema, options, first_bad, pool
         *firsts, self._piece_count = itertools.accumulate((file.pieces for file in self.files), initial=0)
         self.first_pieces = {file.path: first for file, first in zip(self.files, firsts, strict=True)}
@@ -63,7 +63,7 @@ class LocalInput:
 
         def sample(order: Order) -> tuple[Order, RowSample]:
             file = self.files[order.file]
-            read = partial(reading.read_piece, file, order.piece, schema, options, self._first_bad)
+            read = partial(batch_reader.read_piece, file, order.piece, schema, options, self._first_bad)
             return order, sample_of(read, schema, options, order)
 
         equals = CellSample.union(self.samples).equals()
@@ -73,11 +73,11 @@ class LocalInput:
 
     def _all_rows(self, piece: Piece, schema: Schema) -> Iterator[Placed]:
         how = schema, self._options, self._first_bad
-        if piece.run and (joined := reading.read_joined(piece.run, *how)):
+        if piece.run and (joined := batch_reader.read_joined(piece.run, *how)):
             yield of_run(joined, [self.first_pieces[file.path] for file in piece.run])
             return
         for file in piece.run or [piece.file]:
-            batches = reading.read_piece(file, piece.number, *how)
+            batches = batch_reader.read_piece(file, piece.number, *how)
             yield from of_piece(batches, self.first_pieces[file.path] + piece.number, piece.number)
 
     def _settle_keys(self) -> Superseded:

@@ -26,7 +26,7 @@ from elastic_cp.tensor.days.calendar import (
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_batch, hours_of_quarters
 from elastic_cp.tensor.days.two_columns import compared_times, hours_of_rows
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.input.unknown.matching import darkens_whole_days
+from elastic_cp.tensor.input.unknown.mode_match import darkens_whole_days
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.survey import encode_column
 from elastic_cp.tensor.repeats import verdict

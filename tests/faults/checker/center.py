@@ -22,7 +22,7 @@ from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
 REFITTED = "P2 lost private rows are refitted"
-KEPT = "P2 a dealt slice keeps its row, or is refitted"
+KEPT = "P2 an assigned slice keeps its row, or is refitted"
 
 
 def check(record, ledger, findings):
@@ -98,11 +98,11 @@ class Replay:
     def as_stored(self, rows):
         return cuts.as_stored(rows, self._cut, self._problem.slice_mode)
 
-    def _as_dealt(self, stored):
-        return cuts.as_dealt(stored, self._cut, self._problem.slice_mode, self._problem.settings.rank)
+    def _as_assigned(self, stored):
+        return cuts.as_assigned(stored, self._cut, self._problem.slice_mode, self._problem.settings.rank)
 
     def check_start(self, manifest, center):
-        center, saved = center and self._as_dealt(center), dict(enumerate(manifest["sequences"]))
+        center, saved = center and self._as_assigned(center), dict(enumerate(manifest["sequences"]))
         saved = cuts.renumbered(saved, len(saved), self.blocks)
         rule = "P1 recovery resumes from the latest saved version or a later step"
         for shard, rows in self.rows.items():
@@ -124,7 +124,7 @@ class Replay:
 
         def state(other):
             rows, sequences = other.history[self.first_step]
-            return self._as_dealt(other.as_stored(rows)), cuts.renumbered(
+            return self._as_assigned(other.as_stored(rows)), cuts.renumbered(
                 sequences, other.blocks, self.blocks
             )
 

@@ -1,6 +1,7 @@
-"""Private rows as an epoch's deal cuts them, and as they are stored.
+"""Private rows as an epoch's assignment cuts them, and as they are stored.
 
-A cut gives each private shard of an epoch its runs of stored shards, in order. It is empty without a deal.
+A cut gives each private shard of an epoch its runs of stored shards, in order. It is empty without an
+assignment.
 """
 
 import math
@@ -26,7 +27,7 @@ def as_stored(rows, cut, mode):
     return stored
 
 
-def as_dealt(stored, cut, mode, rank):
+def as_assigned(stored, cut, mode, rank):
     """Likewise."""
 
     def run(shard, start, stop):

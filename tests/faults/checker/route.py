@@ -100,31 +100,39 @@ class Epoch:
                 if any(epoch._plan(end, "final") and epoch.has_rested(end) for epoch, end in ends):
                     return True
             return any(step in epoch._steps and epoch.has_rested(step) for epoch in self._earlier)
-        if self._plan(step, "final") and not self._plan(step, "gauge"):
+        if self._plan(step, "final") and not self._plan(step, "progress_estimate"):
             return self.has_rested(step - 1)
-        is_gathering = self._plan(step, "barrier") and not self._plan(step, "gauge")
-        return self._is_at_rest(step - 1 if is_gathering else step)
+        is_gathering = self._plan(step, "barrier") and not self._plan(step, "progress_estimate")
+        return self._is_converged(step - 1 if is_gathering else step)
 
-    def _is_at_rest(self, last):
-        if not self._plan(last, "gauge"):
+    def _is_converged(self, last):
+        if not self._plan(last, "progress_estimate"):
             return False
         reports = {(e["block"], e["sequence"]): e["report"] for e in self._events["announced"]}
-        gauges, entries, travelled, rounds = np.zeros((self.blocks, 2)), np.zeros(self.blocks), 0.0, []
+        progress_estimates, entries, travelled, rounds = (
+            np.zeros((self.blocks, 2)),
+            np.zeros(self.blocks),
+            0.0,
+            [],
+        )
         for step in range(self._first + 1, last + 1):
-            if self._plan(step, "refit") and not self._plan(step, "gauge"):
+            if self._plan(step, "refit") and not self._plan(step, "progress_estimate"):
                 continue
             heard = {block: reports[block, sequence] for block, sequence in self._steps[step]}
             for block, report in heard.items():
                 entries[block] = report["entries"] / report["passes"]
-                if report["gauge"]:
-                    gauges[block] = report["gauge"]["loss"], report["gauge"]["null"]
-            if self._plan(step, "gauge"):
-                rounds.append((travelled, gauges[:, 0].sum()))
+                if report["progress_estimate"]:
+                    progress_estimates[block] = (
+                        report["progress_estimate"]["loss"],
+                        report["progress_estimate"]["null"],
+                    )
+            if self._plan(step, "progress_estimate"):
+                rounds.append((travelled, progress_estimates[:, 0].sum()))
             if not self._plan(step, "refit"):
                 is_precise = all(each["precise"] for each in heard.values())
             travelled += sum(entries[block] * each["stride"] for block, each in heard.items()) / entries.sum()
         passes, losses = np.array(rounds).T
-        null = gauges[:, 1].sum()
+        null = progress_estimates[:, 1].sum()
         allowed = MOST_GAIN * (abs(null - losses.min()) + 1e-5 * abs(null)) / HORIZON
         paces = (np.polyfit(passes[start:], losses[start:], 1)[0] for start in range(len(rounds) - 1))
         return is_precise and any(abs(pace) <= allowed for pace in paces)

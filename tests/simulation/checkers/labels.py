@@ -2,7 +2,7 @@
 
 import zlib
 
-from elastic_cp.protocol.core import label_files, packing
+from elastic_cp.protocol.core import label_files, stored_format
 
 
 class LabelChecker:
@@ -26,5 +26,5 @@ class LabelChecker:
             if not durable:
                 self._world.complain(f"P1: {folder.path} is committed, and was never durable")
                 continue
-            files[folder.path] = label_files.unpack(packing.as_array(bytes(durable[0].data)), list[str])
+            files[folder.path] = label_files.unpack(stored_format.as_array(bytes(durable[0].data)), list[str])
         return label_files.with_quotes(record, files)

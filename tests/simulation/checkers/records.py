@@ -11,10 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import xxhash
 
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.train.owner import Shard
-from elastic_cp.protocol.train.predicting import GRACE_S
+from elastic_cp.protocol.train.predictive_scores import GRACE_S
 from elastic_cp.tensor.labelling.dictionary import Dictionary
 from elastic_cp.tensor.sums.tables import Sums, total
 from tests.simulation import counting, inputs
@@ -363,7 +363,10 @@ class RecordChecker:
 
     def _load(self, folder, kind, part=slice(None)):
         copies = (self._copies(name, stored) for name, stored in list(folder_files(folder).items())[part])
-        return [packing.unpack(packing.as_array(files[0].data), kind) if files else None for files in copies]
+        return [
+            stored_format.unpack(stored_format.as_array(files[0].data), kind) if files else None
+            for files in copies
+        ]
 
 
 def _is_there(file):

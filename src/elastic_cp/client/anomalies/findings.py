@@ -10,8 +10,8 @@ import numpy as np
 
 from elastic_cp.client.anomalies import outages
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut, date_of, partial_days
-from elastic_cp.client.anomalies.judging import Judged, judged
 from elastic_cp.client.anomalies.lengths import length_ratio
+from elastic_cp.client.anomalies.listed_cells import Judged, judged
 from elastic_cp.client.anomalies.other_modes import ModelWithout, spread
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
 from elastic_cp.client.anomalies.question import WEEKDAY, Question

@@ -16,8 +16,8 @@ from elastic_cp.tensor.arrays import decoded
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, day_of, hours_of
 from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
-from elastic_cp.tensor.input.unknown.folding import Folding
-from elastic_cp.tensor.input.unknown.matching import darkens_whole_days, matched, modes_of_time
+from elastic_cp.tensor.input.unknown.cell_weights import Folding
+from elastic_cp.tensor.input.unknown.mode_match import darkens_whole_days, matched, modes_of_time
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema
 

@@ -8,10 +8,10 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.client.api import passing
+from elastic_cp.client.api import temporary_jobs
 from elastic_cp.client.api.cluster import Cluster
-from elastic_cp.client.api.fitting import fit
 from elastic_cp.client.api.result import Result
+from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.changes.comparison import Comparison, compare
 from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.input_names import cluster_of_dataset
@@ -69,7 +69,7 @@ def changes(
         options |= Options(since=since if _ends_just_before(result, since) else None, until=until)
         options["time_limit"] = options.get("time_limit") if by == COMPONENT else _ONLY_LOADED_S
         cluster = cluster or cluster_of_dataset(data)
-        with passing.deleted_if_failed(cluster, on_status) as watch:
+        with temporary_jobs.deleted_if_failed(cluster, on_status) as watch:
             result = fit(
                 data,
                 warm_start=result,
@@ -81,7 +81,7 @@ def changes(
                 on_status=watch,
                 **options,
             )
-        passing.delete(cluster, result.summary.job)
+        temporary_jobs.delete(cluster, result.summary.job)
     elif given := [name for name, own in options.items() if own]:
         raise InputError(f"--{given[0].replace('_', '-')} is for reading INPUT, and none is given")
     table = _table(result, by, _compared(result, by, since, until))

@@ -15,8 +15,8 @@ from elastic_cp.client.api import public
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.datasets import Dataset
+from elastic_cp.client.api.fix_checks import modes_to_fix
 from elastic_cp.client.api.fixed_result import FixedResult, OnOpenDates
-from elastic_cp.client.api.fixing import modes_to_fix
 from elastic_cp.client.api.job import Job, look_at_all, look_at_unended, look_up
 from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
@@ -34,11 +34,11 @@ from elastic_cp.cluster.processes.run_queue import ask_kernel
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.access import backups, datasets, forgetting
+from elastic_cp.protocol.access import backups, datasets, machine_removal
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.erased_filter import without_erased
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.access.sifting import without_erased
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.ports import Network
@@ -63,13 +63,13 @@ _JOIN_TIMEOUT_S = 120.0
 
 
 async def _why_waiting(config: ClusterConfig, network: Network) -> list[str]:
-    from elastic_cp.cluster.ledger.operating import why_waiting  # Only a ledger that waits needs it.
+    from elastic_cp.cluster.ledger.operator_commands import why_waiting  # Only a ledger that waits needs it.
 
     return await why_waiting(config, network)
 
 
 async def _members_out(config: ClusterConfig, network: Network) -> list[str]:
-    from elastic_cp.cluster.ledger.operating import members_out
+    from elastic_cp.cluster.ledger.operator_commands import members_out
 
     return [] if config.is_local else await members_out(config, network)
 
@@ -277,7 +277,7 @@ class Cluster:
         return self._run(self._nodes())
 
     async def _nodes(self) -> list[Node]:
-        from elastic_cp.cluster.draining import with_ledger  # It imports the ledger's tools.
+        from elastic_cp.cluster.drained_hosts import with_ledger  # It imports the ledger's tools.
 
         control, listed = self._control, await self._control.nodes()
         listed = await with_ledger(self.config, control.network, listed, control.registry.slowness_s)
@@ -313,7 +313,7 @@ class Cluster:
 
         If it alone had some of a job's input, that needs `lose_input`; if of its saved files, `lose_files`.
         """
-        self._run(forgetting.forget(self._control, name, lose_input=lose_input, lose_files=lose_files))
+        self._run(machine_removal.forget(self._control, name, lose_input=lose_input, lose_files=lose_files))
 
     def margin(
         self,

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge
-from elastic_cp.client.api.erasing import labels_to_erase
 from elastic_cp.client.api.job import Job
+from elastic_cp.client.api.result_erasure import labels_to_erase
 from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.options import Location, Options, checked, checked_date, with_list_read
 from elastic_cp.client.status import OnStatus
@@ -26,7 +26,7 @@ from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRe
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.source import BY_NAME, InputOptions
-from elastic_cp.tensor.stored import erasures, unlisting
+from elastic_cp.tensor.stored import erasures, filter_erasure
 
 _OF_FITS = {"since", "until"}
 
@@ -182,7 +182,7 @@ class Dataset:
         unlisted = ""
         if record.options.where or record.options.leave_out:
             options = self._run(until_whole(self._control, record, stall_timeout)).options
-            unlisted = unlisting.digests(lists, options, record.salt)
+            unlisted = filter_erasure.digests(lists, options, record.salt)
         try:
             change = Change(dataset=self.name, erases=erases, salt=record.salt, dry_run=dry_run)
             return self._change(change, stall_timeout, on_status, unlisted=unlisted)

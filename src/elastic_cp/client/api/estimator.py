@@ -5,11 +5,11 @@ from typing import Any, Self
 import numpy as np
 import pyarrow.parquet as pq
 
-from elastic_cp.client.api import passing
-from elastic_cp.client.api.assigning import assign
-from elastic_cp.client.api.fitting import fit
+from elastic_cp.client.api import temporary_jobs
+from elastic_cp.client.api.assignments import assign
 from elastic_cp.client.api.result import Result
-from elastic_cp.client.api.scoring import score
+from elastic_cp.client.api.score_job import score
+from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.options import Location
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.tables import Coordinates
@@ -107,9 +107,9 @@ class ElasticCP(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator
         return [result.matrix(_SAMPLES) * result.weights, *self.factors_], result.summary.slice_mode
 
     def _job(self, entries: Coordinates, **options: Any) -> Result:
-        with passing.deleted_if_failed(self.cluster, None) as watch:
+        with temporary_jobs.deleted_if_failed(self.cluster, None) as watch:
             result = fit(entries, on_status=watch, **self._settings(), **options)
-        passing.delete(self.cluster, result.summary.job)
+        temporary_jobs.delete(self.cluster, result.summary.job)
         return result
 
     def _settings(self) -> dict[str, Any]:

@@ -13,9 +13,9 @@ from elastic_cp.client.results.sum_files import write_sums
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.fetching import fetch
+from elastic_cp.protocol.access.file_download import fetch
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import every
@@ -49,7 +49,7 @@ async def fetched_sums(
         and len(warm.rows.files) > 1
         and not kept_sums.has_own_past(kept_sums.whole_dates(summary), origin.dates)
     ):
-        earlier = packing.unpack(await packed(warm.rows, 1), Sums)
+        earlier = stored_format.unpack(await packed(warm.rows, 1), Sums)
         found[EARLIER] = earlier.lacking(partial(_are_left_out, record.spec.options))
     return found
 

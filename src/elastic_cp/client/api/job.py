@@ -13,18 +13,18 @@ from msgspec.structs import replace
 
 from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge, Errands
-from elastic_cp.client.api.exporting import events_of, export_into, history_of
+from elastic_cp.client.api.export_folder import events_of, export_into, history_of
 from elastic_cp.client.api.result import Result, just_written
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results.staging import check_destination, for_nodes, staged, write_whole
+from elastic_cp.client.results.staging_folder import check_destination, for_nodes, staged, write_whole
 from elastic_cp.client.results.summary import Event, SavedVersion, Summary
 from elastic_cp.client.scratch import DRAFT
 from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
-from elastic_cp.protocol.access import tracing
+from elastic_cp.protocol.access import job_trace
 from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, NO_COORDINATOR, PROGRESS_TIMEOUT_S, Control
-from elastic_cp.protocol.access.exporting import keep_connected
+from elastic_cp.protocol.access.export_files import keep_connected
 from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.patience import Patience
@@ -73,7 +73,7 @@ class Job:
 
     def trace(self, out: Location) -> list[str]:
         """Writes the job's timeline as JSON that Perfetto opens. Returns the nodes that did not answer."""
-        trace = self._run(tracing.trace(self._control, self.id))
+        trace = self._run(job_trace.trace(self._control, self.id))
         if (path := Path(out)).is_char_device() or path.is_fifo():
             path.write_bytes(msgspec.json.encode(trace))
         else:

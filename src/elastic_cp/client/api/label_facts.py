@@ -11,9 +11,9 @@ from elastic_cp.client.results.strays import modes_with_strays, stray_parts, wit
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.fetching import fetch
+from elastic_cp.protocol.access.file_download import fetch
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
@@ -89,7 +89,7 @@ async def _dictionary(
     async def load(shard: int) -> Dictionary:
         data = await fetch(control, job, layout.dictionaries, shard, f"the labels of shard {shard}", patience)
         patience.moved()
-        return packing.unpack(data, Dictionary)
+        return stored_format.unpack(data, Dictionary)
 
     shards = [
         each for each in range(layout.sharding.count) if modes.intersection(layout.sharding.modes_of(each))

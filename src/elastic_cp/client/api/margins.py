@@ -17,8 +17,8 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.days.closed_dates import require_dates
 from elastic_cp.tensor.input import manifests
+from elastic_cp.tensor.input.batch_reader import read_schemas
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.reading import read_schemas
 from elastic_cp.tensor.input.unknown.declared import note_on_dark_rows
 from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.margins import Margin, schema_for, with_columns

@@ -15,7 +15,7 @@ from elastic_cp import objects
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.network import addresses, sockets
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.protocol.access import finding
+from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.folders import ALL, DataFolder, Declaration, Finding, FolderRecord
 from elastic_cp.protocol.epochs.view import some
@@ -54,7 +54,7 @@ class Comparison:
     def files_to_send(self, config: ClusterConfig) -> list[InputFile]:
         """All of the input, or none of it."""
         urls, data_folders = filter(objects.is_url, self._patterns), config.data_folders or ()
-        seen = {url: self._run(finding.sees_objects(self._control, url)) for url in urls}
+        seen = {url: self._run(input_discovery.sees_objects(self._control, url)) for url in urls}
         found = self._look_with_own_nodes()
         lacking = [*self._lacking(found), *(url for url in seen if not seen[url])]
         if not lacking and (found.is_open or not found.unmatched):
@@ -138,7 +138,7 @@ class Comparison:
 
     def _find(self, patterns: Sequence[str], is_enough: Callable[[Listing], bool]) -> Found:
         nodes, request = self._run(self._control.nodes()), ListInputs(tuple(patterns), only_allowed=True)
-        found: Found = self._run(finding.find(self._control, nodes, request, is_enough))
+        found: Found = self._run(input_discovery.find(self._control, nodes, request, is_enough))
         for source in found.sources:
             theirs, times = source.file, (source.machines or {}).values()
             if not (own := self._own.get(theirs.path)):

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.options import Location, several
-from elastic_cp.client.results import frames, remote, stripping
+from elastic_cp.client.results import frames, remote, stripped_copy
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld
 from elastic_cp.client.results.layout import REPORT, is_report
 from elastic_cp.client.results.prediction import RowsByLabel
-from elastic_cp.client.results.staging import write_whole
+from elastic_cp.client.results.staging_folder import write_whole
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import ElasticError, InputError
 
@@ -95,7 +95,7 @@ class Result(ResultFolder):
     ) -> "Result":
         """Copies the result without private modes, those in `omit`, and components of a few riders."""
         named = self._with_public(public)
-        return just_written(out, stripping.strip(named, out, several(omit), all_components, overwrite))
+        return just_written(out, stripped_copy.strip(named, out, several(omit), all_components, overwrite))
 
     def _with_public(self, *given: Sequence[str]) -> Self:
         """As if its job had named these modes too."""

@@ -14,7 +14,7 @@ from elastic_cp.protocol.access.summing import PAUSE_S, TRIES
 from elastic_cp.protocol.access.windows import FoundWindow, WindowReader, find_window
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.windows.parts import span_of_index
-from elastic_cp.tensor.input.reading import Piece
+from elastic_cp.tensor.input.batch_reader import Piece
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
 from elastic_cp.tensor.stored.batches import ALL_HASHES, batches, prefixes_of
 from elastic_cp.tensor.stored.file_format import Span

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.machines import Machine
 from elastic_cp.client.monitor.metrics import exposition, of_resources
-from elastic_cp.client.pages.rendering import CONTENT_POLICY, Curve, fit_curve, render
+from elastic_cp.client.pages.html_pages import CONTENT_POLICY, Curve, fit_curve, render
 from elastic_cp.client.results.summary import Event, without_paths
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.time_left import TimeLeft

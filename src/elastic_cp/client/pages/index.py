@@ -8,9 +8,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.client.results import label_tables
-from elastic_cp.client.results.filling import LEAST_FILLED, Filling
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import WITHHELD, shown_as
+from elastic_cp.client.results.imputed_shares import LEAST_FILLED, Filling
 from elastic_cp.client.results.modes import hours_at, named, plural, time_of
 from elastic_cp.client.results.similarity import places_among
 from elastic_cp.model.block import Array

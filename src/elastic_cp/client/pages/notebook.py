@@ -5,8 +5,8 @@ from typing import TYPE_CHECKING, cast
 
 import numpy as np
 
+from elastic_cp.client.pages.html_pages import render
 from elastic_cp.client.pages.profiles import Profile, profiles_by_component
-from elastic_cp.client.pages.rendering import render
 from elastic_cp.client.pages.titles import leaders_of, names_of
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes

@@ -7,9 +7,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.client.results.filling import Filling
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import shown_as
+from elastic_cp.client.results.imputed_shares import Filling
 from elastic_cp.client.results.modes import Kind, hours_at, kind_of, label_text, numbering_of, time_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import HOURS_A_WEEK

@@ -8,16 +8,16 @@ import numpy as np
 
 from elastic_cp.client.pages.changes import MOST_NAMES, changes
 from elastic_cp.client.pages.coverage import coverage
+from elastic_cp.client.pages.html_pages import fit_curve, render
 from elastic_cp.client.pages.index import LEAST_SHARE, index
 from elastic_cp.client.pages.outages import outages
 from elastic_cp.client.pages.profiles import Profile, profiles_by_component, signs_of
-from elastic_cp.client.pages.rendering import fit_curve, render
 from elastic_cp.client.pages.titles import leaders_of, names_of
 from elastic_cp.client.results import label_tables, modes
-from elastic_cp.client.results.filling import LEAST_FILLED, Filling
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import notes_on_withheld
+from elastic_cp.client.results.imputed_shares import LEAST_FILLED, Filling
 from elastic_cp.client.results.layout import OWN
 from elastic_cp.client.results.observed import doubts_of
 from elastic_cp.client.results.people import maybe_people

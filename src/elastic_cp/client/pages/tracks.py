@@ -7,14 +7,14 @@ import numpy as np
 
 from elastic_cp.client.changes.comparison import Change
 from elastic_cp.client.pages.coverage import period
+from elastic_cp.client.pages.html_pages import Curve, render
 from elastic_cp.client.pages.profiles import profiles_by_component, signs_of
-from elastic_cp.client.pages.rendering import Curve, render
 from elastic_cp.client.pages.titles import names_of
 from elastic_cp.client.results import modes
+from elastic_cp.client.results.component_series import Stage, caveats
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.lookup import ABSENT
-from elastic_cp.client.results.tracking import Stage, caveats
 
 MOST_TICKS = 6
 

@@ -11,7 +11,7 @@ from elastic_cp.client.results.modes import has_the_dates, time_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, days_of, weekdays_of
-from elastic_cp.tensor.input.unknown.folding import Folding
+from elastic_cp.tensor.input.unknown.cell_weights import Folding
 from elastic_cp.tensor.source import InputOptions
 
 

@@ -28,7 +28,7 @@ from elastic_cp.tensor.days.calendar import (
     MOST_DATES,
     day_of,
 )
-from elastic_cp.tensor.input.unknown.folding import Folding
+from elastic_cp.tensor.input.unknown.cell_weights import Folding
 from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.source import InputOptions
 

@@ -14,7 +14,7 @@ from elastic_cp.client.results.factor import PART_NUMBERS, Factor
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.model.prediction.smoothing import blended, counted, smoothed_mix
+from elastic_cp.model.prediction.smoothed_model import blended, counted, smoothed_mix
 from elastic_cp.tensor.arrays import (
     as_arrow,
     as_hex,

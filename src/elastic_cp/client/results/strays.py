@@ -15,7 +15,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.days.period import Strays
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
-from elastic_cp.tensor.input.unknown.matching import modes_of_time
+from elastic_cp.tensor.input.unknown.mode_match import modes_of_time
 from elastic_cp.tensor.source import Schema
 
 

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from elastic_cp.client.results.staging import check_file, replacing
+from elastic_cp.client.results.staging_folder import check_file, replacing
 from elastic_cp.client.results.synced import written
 from elastic_cp.errors import InputError, require_local
 from elastic_cp.tensor.arrays import is_text

@@ -28,9 +28,9 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.recompute import EntrySums
 from elastic_cp.tensor.arrays import as_arrow, is_text
 from elastic_cp.tensor.factor_files import LABEL
+from elastic_cp.tensor.input.batch_reader import Piece, pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.columns.choice import NoColumnToFilter
 from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.reading import Piece, pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.search import was_taken
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 

@@ -11,11 +11,11 @@ import pyarrow as pa
 import xxhash
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.staging import check_file, write_whole
+from elastic_cp.client.results.staging_folder import check_file, write_whole
 from elastic_cp.client.results.summary import Fingerprint, Summary
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.scoring.recompute import Terms
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.labelling.labels import Labels
 
@@ -53,7 +53,7 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """A later file, whose keys it was not given, may supersede more of its rows."""
 
     def write(self, path: Path) -> None:
-        write_whole(path, packing.pack(self).tobytes(), _is_part, "part")
+        write_whole(path, stored_format.pack(self).tobytes(), _is_part, "part")
 
     @staticmethod
     def read(path: Path, summary: Summary) -> "Part":
@@ -61,10 +61,10 @@ class Part(msgspec.Struct, frozen=True, kw_only=True, eq=False):
             data = path.read_bytes()
         except OSError as error:
             raise InputError(f"{path}: cannot be read ({error.strerror})") from None
-        if not data.startswith(packing.MAGIC):
+        if not data.startswith(stored_format.MAGIC):
             raise InputError(f"{path} was not written by `verify --save-part`")
         try:
-            part = packing.unpack(packing.as_array(data), Part)
+            part = stored_format.unpack(stored_format.as_array(data), Part)
         except (ElasticError, ValueError, OSError, MemoryError, struct.error, pa.ArrowException) as error:
             raise InputError(f"{path} is cut off, damaged or from a later release ({error})") from None
         if not 1 <= part.format <= FORMAT:
@@ -94,7 +94,7 @@ def check_replaceable(path: Path) -> None:
 
 def _is_part(path: Path) -> bool:
     with path.open("rb") as file:
-        return file.read(len(packing.MAGIC)) == packing.MAGIC
+        return file.read(len(stored_format.MAGIC)) == stored_format.MAGIC
 
 
 def check_coverage(summary: Summary, parts: Sequence[tuple[Path, list[Fingerprint]]]) -> None:

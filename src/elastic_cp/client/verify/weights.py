@@ -13,8 +13,8 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.mask import Mask
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import time_labels
+from elastic_cp.tensor.input.unknown.cell_weights import Folding
 from elastic_cp.tensor.input.unknown.declared import WHOLE
-from elastic_cp.tensor.input.unknown.folding import Folding
 
 _Range = tuple[int, int, float, list[int]]
 """Its start and end within the period, its weight, and its row or WHOLE in each mode of time."""

@@ -2,7 +2,7 @@
 
 with a log         vote when `resuming` allows it
 no log             take part in the founding, or else join as a learner, with a vote once it has caught up
-a flaw, or a line  that is not the one that serves: set the log aside, but only while the others serve
+a flaw, or a lineage  that is not the one that serves: set the log aside, but only while the others serve
 another ledger's   stay out, and leave the data alone
 a missing disk     stay out, since the disk would hide this log, and its absence bring the log back
 a replaced disk    its log never counts: set it aside while the others serve
@@ -23,31 +23,31 @@ import msgspec
 
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.cluster.ledger import (
-    comparing,
+    bootstrap,
+    database_comparison,
     etcd_log,
-    founding,
     host_list,
     key_checksum,
-    lines,
+    lineages,
     replacements,
-    resuming,
+    restart_rules,
+    source_checks,
     stuck_leader,
     succession,
-    vetting,
 )
 from elastic_cp.cluster.ledger.etcd_database import Writes
 from elastic_cp.cluster.ledger.etcd_ledger import PROBE_S
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess, LedgerHost
-from elastic_cp.cluster.ledger.fellows import (
+from elastic_cp.cluster.ledger.ledger_peers import (
     AskAllLogged,
     AskLogged,
     AskReports,
     AskWrites,
-    Fellows,
     Halt,
+    LedgerPeers,
     Resume,
 )
-from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
+from elastic_cp.cluster.ledger.lineages import Flaw, Report, Reports
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
@@ -69,7 +69,7 @@ VALUES_EVERY = 30
 LAG_S = 30.0
 """For a member to learn of a new one. If it takes longer, the new one may have to join again."""
 UNFIT_S = 30.0
-"""After a line could not begin here, so that the next heir gets its turn."""
+"""After a lineage could not begin here, so that the next recovery source gets its turn."""
 
 log = logging.getLogger(__name__)
 
@@ -84,8 +84,8 @@ class EtcdMember:
         self._me = etcd.host.hostname
         self._own_address = sockets.join_address(etcd.listen, etcd.host.port)
         self._network = TcpNetwork(config.key, config.caller_tls)
-        self._fellows = Fellows(config, self._network, etcd.host)
-        self._count = len(self._fellows.hosts)
+        self._peers = LedgerPeers(config, self._network, etcd.host)
+        self._count = len(self._peers.hosts)
         self._votes = False
         """It outlasts restarts of etcd alone, unless the data has changed for the worse meanwhile."""
         self._is_resuming = False
@@ -120,23 +120,23 @@ class EtcdMember:
                 if isinstance(order, Halt):
                     log.warning("the ledger is to resume from another host")
                     self._votes = False
-                has_obeyed = isinstance(order, Halt) or await self._begin_line(order, present)
+                has_obeyed = isinstance(order, Halt) or await self._begin_lineage(order, present)
                 if not obeyed.done():
                     obeyed.set_result(has_obeyed)
 
     async def _answer(self, request: Request[Any]) -> Report | dict[str, Report] | Writes | bool:
         if isinstance(request, AskWrites):
-            return await asyncio.to_thread(vetting.readable_writes, self._etcd.folder)
+            return await asyncio.to_thread(source_checks.readable_writes, self._etcd.folder)
         if isinstance(request, AskLogged):
-            return await asyncio.to_thread(vetting.is_logged, self._etcd.folder, request.revisions)
+            return await asyncio.to_thread(source_checks.is_logged, self._etcd.folder, request.revisions)
         if isinstance(request, AskAllLogged):
-            return await asyncio.to_thread(vetting.are_all_logged, self._etcd.folder, request.writes)
+            return await asyncio.to_thread(source_checks.are_all_logged, self._etcd.folder, request.writes)
         if isinstance(request, Halt):
             mine = await self._report()
             return not mine.is_resuming and mine.log_end == request.log_end and await self._obey(request, {})
         if isinstance(request, Resume):
-            if request.heir != self._me:
-                return await self._fellows.order(request.heir, request)
+            if request.recovery_source != self._me:
+                return await self._peers.order(request.recovery_source, request)
             return await self._resume(request, await self._reports())
         return await (self._reports() if isinstance(request, AskReports) else self._report())
 
@@ -145,23 +145,27 @@ class EtcdMember:
         return bool(await obeyed)
 
     async def _resume(self, order: Resume, reports: Reports) -> bool:
-        """Unless this host is not the heir, or the ledger serves after all, or has resumed meanwhile."""
+        """Unless this host is not the recovery source, or the ledger serves after all, or has resumed
+        meanwhile.
+        """
         if not succession.should_begin(self._me, reports, self._count, loses_history=order.loses_history):
             return False
-        if await self._fellows.first_serving(lines.groups({n: r for n, r in reports.items() if r.votes})):
+        if await self._peers.first_serving(lineages.groups({n: r for n, r in reports.items() if r.votes})):
             return False
-        is_as_before = not self._is_resuming and self._folder.standing.line == reports[self._me].standing.line
+        is_as_before = (
+            not self._is_resuming and self._folder.standing.lineage == reports[self._me].standing.lineage
+        )
         return is_as_before and await self._obey(order, reports)
 
-    async def _begin_line(self, order: Resume, present: Reports) -> bool:
+    async def _begin_lineage(self, order: Resume, present: Reports) -> bool:
         """etcd has stopped."""
         log.warning("the ledger is to resume from this host")
         self._is_resuming = True
         try:
-            has_begun = await succession.begin_line(
+            has_begun = await succession.begin_lineage(
                 self._etcd,
                 self._folder,
-                self._fellows,
+                self._peers,
                 present,
                 self._reports,
                 loses_history=order.loses_history,
@@ -209,7 +213,7 @@ class EtcdMember:
         """
         reports = await self._reports()
         has_log, mine = etcd_log.has_log(self._etcd.folder), reports[self._me]
-        serving = await self._fellows.serving(reports)
+        serving = await self._peers.serving(reports)
         if serving is None:
             self._unfit_as, self._unfit_until = Flaw.FAILING, time.monotonic() + LONGEST_WAIT_S
             self._votes &= len(reports) < self._count  # It could not get its vote back without all hosts.
@@ -226,7 +230,7 @@ class EtcdMember:
             return False
         if has_log and failures_with_room < FAILURES_BEFORE_REPLACING:
             return False
-        if serving is None or (has_log and not _is_of_one_line(mine, lines.any_of(serving))):
+        if serving is None or (has_log and not _is_of_one_lineage(mine, lineages.any_of(serving))):
             return False
         self._votes = False
         self._folder.set_aside(keeps_log=not mine.standing.is_learner)
@@ -244,7 +248,7 @@ class EtcdMember:
 
     async def _watch_lead(self, process: asyncio.subprocess.Process) -> None:
         if self._count > 1:
-            async with self._fellows.ledger_at([self._own_address]) as ledger:
+            async with self._peers.ledger_at([self._own_address]) as ledger:
                 await stuck_leader.keep_watch(process, ledger.gateway, self._etcd.folder)
 
     async def _watch(self) -> None:
@@ -259,7 +263,7 @@ class EtcdMember:
             if await self._lacks_seat(reports):
                 self._folder.flaw, self._votes = Flaw.UNSEATED, False
                 return
-            self._folder.note_lives(self._me, self._voting_with_me(reports))
+            self._folder.note_incarnations(self._me, self._voting_with_me(reports))
             await self._resume_if_due(reports)
 
     async def _lacks_seat(self, reports: Reports) -> bool:
@@ -268,7 +272,7 @@ class EtcdMember:
         if (found := await asyncio.to_thread(etcd_log.read, self._etcd.folder)) is None:
             return False
         with contextlib.suppress(LedgerUnavailable, TimeoutError):
-            async with self._fellows.ledger(others) as ledger, asyncio.timeout(PROBE_S):
+            async with self._peers.ledger(others) as ledger, asyncio.timeout(PROBE_S):
                 await ledger.read("probe")  # The member that answers next has then applied every change.
                 listing, _ = await ledger.gateway.post("cluster/member/list", {})
                 return all(int(member["ID"]) != found.member for member in listing["members"])
@@ -282,8 +286,8 @@ class EtcdMember:
             voting = self._voting_with_me(await self._reports())
             # Until a learner has its seat, the ledger may stop without this member.
             others = [name for name, each in voting.items() if not each.standing.is_learner]
-            is_outvoted = await comparing.is_outvoted(
-                self._own_address, self._fellows, others, with_values=agreed % VALUES_EVERY == 0
+            is_outvoted = await database_comparison.is_outvoted(
+                self._own_address, self._peers, others, with_values=agreed % VALUES_EVERY == 0
             )
             if is_outvoted:
                 self._folder.flaw, self._votes = Flaw.DIFFERS, False
@@ -296,7 +300,7 @@ class EtcdMember:
         while True:
             wait_s = RETRY_S
             with contextlib.suppress(LedgerUnavailable, OSError):
-                async with self._fellows.ledger_at([self._own_address]) as ledger:
+                async with self._peers.ledger_at([self._own_address]) as ledger:
                     if not await key_checksum.check_and_extend(self._etcd.folder, ledger):
                         return
                 wait_s = COMPARE_EVERY_S
@@ -304,16 +308,16 @@ class EtcdMember:
 
     def _voting_with_me(self, reports: Reports) -> dict[str, Report]:
         mine = reports[self._me]
-        return {n: r for n, r in reports.items() if n != self._me and r.votes and _is_of_one_line(mine, r)}
+        return {n: r for n, r in reports.items() if n != self._me and r.votes and _is_of_one_lineage(mine, r)}
 
     async def _is_overruled(self, reports: Reports) -> bool:
-        must_stop, rivals = resuming.rivals(self._me, reports, self._count)
-        if must_stop or await self._fellows.first_serving(rivals):
+        must_stop, rivals = restart_rules.rivals(self._me, reports, self._count)
+        if must_stop or await self._peers.first_serving(rivals):
             self._votes = False
         return not self._votes
 
     async def _resume_if_due(self, reports: Reports) -> None:
-        if resuming.goes_on_unasked(self._me, reports, self._count):
+        if restart_rules.goes_on_unasked(self._me, reports, self._count):
             await self._resume(Resume(self._me, loses_history=False), reports)
 
     async def _settle_in(self) -> None:
@@ -321,7 +325,7 @@ class EtcdMember:
         while True:
             await asyncio.sleep(RETRY_S)
             with contextlib.suppress(LedgerUnavailable, OSError):
-                async with self._fellows.ledger_at([self._own_address]) as ledger:
+                async with self._peers.ledger_at([self._own_address]) as ledger:
                     status = await ledger.gateway.post_patiently("maintenance/status", {})
                     if not status.get("isLearner"):
                         waits = tuple(self._waits_heard.values())
@@ -330,14 +334,14 @@ class EtcdMember:
                         self._folder.amend(served_with=self._etcd.setup, is_learner=False)
                         log.info("this member serves")
                         break
-                async with self._fellows.ledger(host.hostname for host in self._fellows.others) as others:
+                async with self._peers.ledger(host.hostname for host in self._peers.others) as others:
                     me = {"ID": status["header"]["member_id"]}
                     await others.gateway.post("cluster/member/promote", me)
         await asyncio.Future()
 
     async def _prepare(self) -> tuple[Sequence[LedgerHost], str | None]:
-        """Waits until etcd may start. Returns its fellow members, and the token if it is a founder."""
-        hosts = list(self._fellows.hosts.values())
+        """Waits until etcd may start. Returns its peer members, and the token if it is a founder."""
+        hosts = list(self._peers.hosts.values())
         if etcd_log.has_log(self._etcd.folder):
             if self._votes and not await self._is_overruled(await self._reports()):
                 return hosts, None
@@ -352,7 +356,7 @@ class EtcdMember:
                 log.info("founding the ledger")
                 self._folder.amend(founding=marks, is_blank=False)
                 return hosts, hashlib.sha256("".join(marks).encode()).hexdigest()
-            if serving := await self._fellows.serving(reports):
+            if serving := await self._peers.serving(reports):
                 # After a restart they would not wait for this host, though it may have the newest log.
                 me = self._etcd.host.client_address
                 if unaware := [name for name, each in serving.items() if me not in each.hosts_on_file]:
@@ -363,7 +367,7 @@ class EtcdMember:
                     await asyncio.sleep(LOOK_EVERY_S)
                     continue
                 with contextlib.suppress(LedgerUnavailable):
-                    if await vetting.is_safe_to_join(self._fellows, serving):
+                    if await source_checks.is_safe_to_join(self._peers, serving):
                         return await self._join(serving, reports), None
                     self._complain(
                         f"not joining, since the databases of {', '.join(serving)} differ, and nothing shows"
@@ -377,17 +381,17 @@ class EtcdMember:
     def _my_founding(self, reports: Reports) -> tuple[str, ...]:
         if self._folder.disk.is_replaced:
             return ()
-        names = [host.hostname for host in self._fellows.others]
-        return founding.my_founding(
+        names = [host.hostname for host in self._peers.others]
+        return bootstrap.my_founding(
             reports[self._me].standing,
             [reports[name].standing if name in reports else None for name in names],
-            is_first=self._me == next(iter(self._fellows.hosts)),
+            is_first=self._me == next(iter(self._peers.hosts)),
             # The entries that list the founders have the term 1.
             has_had_leader=any(each.log_end and each.log_end.term > 1 for each in reports.values()),
         )
 
     def _why_not_joining(self, reports: Reports) -> str:
-        silent = self._fellows.silent(reports)
+        silent = self._peers.silent(reports)
         if bare := [name for name, each in reports.items() if each.flaw in (Flaw.MISSING, Flaw.REPLACED)]:
             return f"waiting for the ledger's disks on {', '.join(sorted(bare))}{silent}"
         if all(each.standing.is_blank for each in reports.values()):
@@ -403,32 +407,32 @@ class EtcdMember:
         """Returns when this host's log may vote, or else, once the others serve, why it never can."""
         self._wait, self._served_during = secrets.token_hex(8), ()
         while True:
-            if serving := await self._fellows.serving(reports := await self._reports()):
+            if serving := await self._peers.serving(reports := await self._reports()):
                 with contextlib.suppress(LedgerUnavailable):
-                    if reports[self._me].ledger in (0, lines.any_of(serving).ledger):
+                    if reports[self._me].ledger in (0, lineages.any_of(serving).ledger):
                         return await self._why_not_with(serving, reports)
-            elif resuming.is_vouched_for(self._me, reports, self._count):
+            elif restart_rules.is_vouched_for(self._me, reports, self._count):
                 return ""
-            elif len(reports) == self._count and resuming.may_vote(self._me, reports):
+            elif len(reports) == self._count and restart_rules.may_vote(self._me, reports):
                 reports = await self._reports()  # A probe that fails takes seconds.
-                if len(reports) == self._count and resuming.may_vote(self._me, reports):
+                if len(reports) == self._count and restart_rules.may_vote(self._me, reports):
                     return ""
             self._complain(self._why_not_voting(reports))
             await self._resume_if_due(reports)
             await asyncio.sleep(LOOK_EVERY_S if serving else RETRY_S)
 
     async def _why_not_with(self, serving: Reports, reports: Reports) -> str:
-        mine = lines.judged(self._me, reports, self._count)
-        if not _is_of_one_line(mine, lines.any_of(serving)):
+        mine = lineages.judged(self._me, reports, self._count)
+        if not _is_of_one_lineage(mine, lineages.any_of(serving)):
             return "the ledger has resumed without this member"
         if flaw := self._folder.flaw or (mine.flaw if mine.flaw == Flaw.SUPERSEDED else None):
             return flaw.value
-        differs = await comparing.differs_at_rest(self._etcd.folder, self._fellows, serving)
+        differs = await database_comparison.differs_at_rest(self._etcd.folder, self._peers, serving)
         return Flaw.DIFFERS.value if differs else ""
 
     def _why_not_voting(self, reports: Reports) -> str:
-        mine, sides = lines.judged(self._me, reports, self._count), lines.sides(reports, self._count)
-        if mine.ledger and sides and all(lines.any_of(side).ledger != mine.ledger for side in sides):
+        mine, sides = lineages.judged(self._me, reports, self._count), lineages.sides(reports, self._count)
+        if mine.ledger and sides and all(lineages.any_of(side).ledger != mine.ledger for side in sides):
             return (
                 f"{self._etcd.folder} holds another cluster's ledger, and is left alone;"
                 " start this host on its own data directory, or on an empty one"
@@ -442,31 +446,36 @@ class EtcdMember:
         if len(sides) > 1:
             return "waiting for the operator, since the hosts hold different ledgers"
         reasons = [f"this member cannot vote: {mine.flaw.value}"] if mine.flaw else []
-        if silent := self._fellows.silent(reports):
+        if silent := self._peers.silent(reports):
             reasons.append(f"waiting for all the ledger hosts, since one may have a newer log{silent}")
         return "; ".join(reasons) or "waiting for the hosts with newer logs to serve"
 
     async def _join(self, serving: Reports, reports: Reports) -> list[LedgerHost]:
         """A new identity has cast no votes and acknowledged nothing, so it has nothing to forget."""
         log.warning("this machine has no ledger data; joining the ledger as a new member")
-        generation, resumptions = lines.any_of(serving).standing.line
-        # Now, since the only host that has heard of a life may be away by the time that this member votes.
-        ledger = lines.any_of(serving).ledger
-        heard = [r.standing.lives_seen.get(self._me, ()) for r in reports.values() if r.ledger == ledger]
+        generation, resumptions = lineages.any_of(serving).standing.lineage
+        # Now, since the only host that has heard of an incarnation may be away by the time that this member
+        # votes.
+        ledger = lineages.any_of(serving).ledger
+        heard = [
+            r.standing.incarnations_seen.get(self._me, ()) for r in reports.values() if r.ledger == ledger
+        ]
         self._folder.amend(
             founding=(),
             is_blank=False,
             is_learner=True,
             generation=generation,
             resumptions=resumptions,
-            lives=tuple(sorted(set(self._folder.standing.lives).union(self._folder.disk.lives, *heard))),
+            incarnations=tuple(
+                sorted(set(self._folder.standing.incarnations).union(self._folder.disk.incarnations, *heard))
+            ),
         )
-        mine, present = self._etcd.host.peer_url, {self._fellows.host(name).peer_url for name in reports}
-        async with self._fellows.ledger(serving) as others:
+        mine, present = self._etcd.host.peer_url, {self._peers.host(name).peer_url for name in reports}
+        async with self._peers.ledger(serving) as others:
             listing, _ = await others.gateway.post("cluster/member/list", {})
             # After the listing, so that no seat in it comes from a replacement that is unknown here.
             self._config.learn(replacements.decode(await others.read(self._config.replacements_key())))
-            hosts = self._fellows.hosts
+            hosts = self._peers.hosts
             if mine not in (named := {host.peer_url for host in hosts.values()}):
                 raise LedgerUnavailable("this host has been replaced")
             for member in listing["members"]:
@@ -484,7 +493,7 @@ class EtcdMember:
     async def _until_listed(self, name: str, member: str) -> None:
         """etcd takes its id from whichever member it asks first, and one that lags has the former id."""
         with contextlib.suppress(LedgerUnavailable, TimeoutError):
-            async with self._fellows.ledger([name]) as ledger, asyncio.timeout(LAG_S):
+            async with self._peers.ledger([name]) as ledger, asyncio.timeout(LAG_S):
                 while True:
                     listing = await ledger.gateway.post_patiently("cluster/member/list", {})
                     if any(each["ID"] == member for each in listing["members"]):
@@ -493,7 +502,9 @@ class EtcdMember:
 
     async def _report(self) -> Report:
         found = await asyncio.to_thread(self._folder.report)
-        while found.standing != self._folder.standing:  # A line must not be told with another line's vote.
+        while (
+            found.standing != self._folder.standing
+        ):  # A lineage must not be told with another lineage's vote.
             found = await asyncio.to_thread(self._folder.report)
         is_unfit = found.flaw in (None, Flaw.AHEAD) and time.monotonic() < self._unfit_until
         flaw = self._unfit_as if is_unfit else found.flaw
@@ -515,7 +526,7 @@ class EtcdMember:
 
     async def _reports(self, among: Reports | None = None) -> dict[str, Report]:
         """Of the hosts that answer, this one included."""
-        others = await self._fellows.reports(among or self._fellows.hosts)
+        others = await self._peers.reports(among or self._peers.hosts)
         self._waits_heard |= {name: each.wait for name, each in others.items() if each.wait}
         return others | {self._me: await self._report()}
 
@@ -525,5 +536,5 @@ class EtcdMember:
             self._complaint = text
 
 
-def _is_of_one_line(one: Report, other: Report) -> bool:
-    return one.ledger in (0, other.ledger) and one.standing.line == other.standing.line
+def _is_of_one_lineage(one: Report, other: Report) -> bool:
+    return one.ledger in (0, other.ledger) and one.standing.lineage == other.standing.lineage

@@ -9,8 +9,8 @@ import msgspec
 
 from elastic_cp.cluster.config import FORMAT, ClusterConfig
 from elastic_cp.cluster.ledger import etcd_database
-from elastic_cp.cluster.ledger.following import ASK_EVERY_S
 from elastic_cp.cluster.ledger.gateway import rest_s
+from elastic_cp.cluster.ledger.host_updates import ASK_EVERY_S
 from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable

@@ -1,4 +1,4 @@
-"""Finds a damaged key in the database of a lone member, which has no fellow to compare with.
+"""Finds a damaged key in the database of a lone member, which has no peer to compare with.
 
 Values have checksums of their own, but a damaged key just reads as absent. No key is ever removed, so the
 keys that were created up to a revision never change. Their checksum lies beside the database, and each later
@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp.cluster.ledger import comparing, etcd_database, etcd_log
+from elastic_cp.cluster.ledger import database_comparison, etcd_database, etcd_log
 from elastic_cp.cluster.ledger.etcd_database import Creations
 from elastic_cp.cluster.ledger.etcd_ledger import PAGE_VALUES, EtcdLedger
 from elastic_cp.cluster.storage import files, json_files
@@ -53,7 +53,7 @@ async def check_and_extend(folder: Path, member: EtcdLedger) -> bool:
     keys = {
         (int(item.get("create_revision", 0)), base64.b64decode(item.get("key", "")))
         # The pages are small, since etcd loads their values even if it sends only keys.
-        async for item in comparing.own_items(member, revision, PAGE_VALUES, with_values=False)
+        async for item in database_comparison.own_items(member, revision, PAGE_VALUES, with_values=False)
     }
 
     def judge() -> bool:

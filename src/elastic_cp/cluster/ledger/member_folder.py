@@ -1,7 +1,7 @@
 """A ledger host's folder: `member/`, which is etcd's, `standing.json` and the disk's stamp.
 
-A new line is prepared on a copy, in `next/`. Its `standing.json` is written last, and from then on the copy
-takes the original's place, whatever crashes. A log that is set aside never replaces an earlier one.
+A new lineage is prepared on a copy, in `next/`. Its `standing.json` is written last, and from then on the
+copy takes the original's place, whatever crashes. A log that is set aside never replaces an earlier one.
 """
 
 import contextlib
@@ -16,9 +16,9 @@ from typing import Any
 
 import msgspec
 
-from elastic_cp.cluster.ledger import etcd_database, etcd_log, founding, key_checksum
+from elastic_cp.cluster.ledger import bootstrap, etcd_database, etcd_log, key_checksum
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost
-from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
+from elastic_cp.cluster.ledger.lineages import Flaw, Report, Reports
 from elastic_cp.cluster.storage import disk_ids, files
 
 ROOM_BYTES = 128 << 20
@@ -39,13 +39,13 @@ class MemberFolder:
         self.next = path / "next"
         self._peer_url = host.peer_url
         self._finish_next()
-        self.standing = founding.load(path)
+        self.standing = bootstrap.load(path)
         # By the mark, a backup from before the first stamp is known for this disk's.
         self.disk = records.of_ledger(path, host.hostname, first_id=self.standing.mark)
         self.flaw: Flaw | None = None
         """As of the last `inspect`."""
         self._applied = 0
-        self._life = secrets.token_hex(8)
+        self._incarnation = secrets.token_hex(8)
         self._committed = 0
         """The most that this process has seen the log to have committed."""
 
@@ -59,28 +59,28 @@ class MemberFolder:
         self._committed = found.committed if found else 0
         if self._committed < seen:
             log.warning("the ledger's folder has gone back while this machine ran")
-            self.standing, self._life = founding.load(self.path), secrets.token_hex(8)
+            self.standing, self._incarnation = bootstrap.load(self.path), secrets.token_hex(8)
         return self._committed >= seen and not self.flaw
 
     def stamp(self) -> None:
-        """Before etcd runs here, and so before any other host hears of this life."""
-        if self._life not in self.disk.lives:
-            self.disk.stamp([*self.standing.lives, self._life])
+        """Before etcd runs here, and so before any other host hears of this incarnation."""
+        if self._incarnation not in self.disk.incarnations:
+            self.disk.stamp([*self.standing.incarnations, self._incarnation])
             self.disk.keep_counting(STAMP_EVERY_S)
 
     def has_room(self) -> bool:
         database = sum(path.stat().st_size for path in self.path.glob("member/snap/db"))
         return not self.path.exists() or shutil.disk_usage(self.path).free > ROOM_BYTES + database
 
-    def note_lives(self, me: str, fellows: Reports) -> None:
+    def note_incarnations(self, me: str, peers: Reports) -> None:
         """While this member votes, with these others. On a full disk it is left for later."""
-        known = {me: {self._life}}
-        for teller, standing in {me: self.standing, **{n: r.standing for n, r in fellows.items()}}.items():
-            for name, lives in (standing.lives_seen | {teller: standing.lives}).items():
-                known.setdefault(name, set()).update(lives)
-        seen = {name: tuple(sorted(lives)) for name, lives in known.items()}
+        known = {me: {self._incarnation}}
+        for teller, standing in {me: self.standing, **{n: r.standing for n, r in peers.items()}}.items():
+            for name, incarnations in (standing.incarnations_seen | {teller: standing.incarnations}).items():
+                known.setdefault(name, set()).update(incarnations)
+        seen = {name: tuple(sorted(incarnations)) for name, incarnations in known.items()}
         with contextlib.suppress(OSError):
-            self.amend(lives=seen.pop(me), lives_seen=seen)
+            self.amend(incarnations=seen.pop(me), incarnations_seen=seen)
 
     def _find_flaw(self) -> tuple[Flaw | None, int]:
         if self.disk.is_missing:
@@ -132,14 +132,15 @@ class MemberFolder:
     def amend(self, **changes: Any) -> None:
         if (standing := msgspec.structs.replace(self.standing, **changes)) != self.standing:
             self.disk.require_same_mount()  # Another's log would pass for the one that has voted meanwhile.
-            founding.store(self.path, standing)
+            bootstrap.store(self.path, standing)
             self.standing = standing
 
     def set_aside(self, *, keeps_log: bool) -> None:
         """Only while a ledger serves without this member."""
-        # The only other host that has heard of a life may be away, and would later take this disk for old.
-        lives = () if self.flaw == Flaw.COPIED else self.standing.lives
-        fresh = msgspec.structs.replace(founding.fresh(is_blank=False), lives=lives)
+        # The only other host that has heard of an incarnation may be away, and would later take this disk for
+        # old.
+        incarnations = () if self.flaw == Flaw.COPIED else self.standing.incarnations
+        fresh = msgspec.structs.replace(bootstrap.fresh(is_blank=False), incarnations=incarnations)
         # First, since whatever fails later, a host without its log must never pass for the founder it was.
         # On a full disk this raises, and the log, which is not at fault, stays.
         self.amend(mark=fresh.mark, founding=(), is_blank=False)
@@ -150,9 +151,9 @@ class MemberFolder:
             for part in (self.path / "member", self.next):  # The folder itself may be a link.
                 shutil.rmtree(part, ignore_errors=True)
         self.standing, self.flaw, self._applied, self._committed = fresh, None, 0, 0
-        self._life = secrets.token_hex(8)
+        self._incarnation = secrets.token_hex(8)
         files.sync(self.path.parent)
-        founding.store(self.path, fresh)
+        bootstrap.store(self.path, fresh)
 
     def _move_log(self) -> Path:
         """Beside the folder; or into it, if it is a link or a mount point, which must stay where it is."""
@@ -163,7 +164,7 @@ class MemberFolder:
                 if error.errno not in (errno.EBUSY, errno.EXDEV):
                     raise
         files.make_folder(aside := _unused(self.path / "old"))
-        founding.store(aside, self.standing)
+        bootstrap.store(aside, self.standing)
         (self.path / "member").rename(aside / "member")
         files.sync(aside)
         files.sync(self.path)
@@ -187,10 +188,10 @@ class MemberFolder:
             files.sync(path)
         return last
 
-    def take_next(self, resumption: founding.Resumption) -> None:
-        line = (*self.standing.resumptions, resumption)
-        standing = msgspec.structs.replace(self.standing, resumptions=line, is_learner=False)
-        founding.store(self.next, standing)
+    def take_next(self, resumption: bootstrap.Resumption) -> None:
+        lineage = (*self.standing.resumptions, resumption)
+        standing = msgspec.structs.replace(self.standing, resumptions=lineage, is_learner=False)
+        bootstrap.store(self.next, standing)
         self._finish_next()
         self.standing, self.flaw, self._applied = standing, None, 0
 
@@ -199,7 +200,7 @@ class MemberFolder:
         was_taken = (self.next / "standing.json").exists()
         self._finish_next()
         if was_taken:
-            self.standing = founding.load(self.path)
+            self.standing = bootstrap.load(self.path)
 
     def _finish_next(self) -> None:
         if (self.next / "standing.json").exists():

@@ -1,6 +1,6 @@
 """Refuses a ledger host whose member could start, but never serve."""
 
-from elastic_cp.cluster.ledger import etcd_log, founding
+from elastic_cp.cluster.ledger import bootstrap, etcd_log
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess
 from elastic_cp.errors import InputError
 
@@ -11,7 +11,7 @@ BEFORE_3_6 = (3, 5, 26)
 def require(etcd: EtcdProcess) -> None:
     if etcd.program.release < (3, 6) or not etcd_log.has_log(etcd.folder):
         return
-    last = founding.load(etcd.folder).served_with.partition(" ")[0]
+    last = bootstrap.load(etcd.folder).served_with.partition(" ")[0]
     if last and tuple(map(int, last.split("."))) < BEFORE_3_6:
         raise InputError(
             f"{etcd.folder} last served with etcd {last}, whose list of members 3.6 may refuse; first run"

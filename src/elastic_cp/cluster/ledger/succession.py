@@ -1,9 +1,10 @@
-"""An heir begins a new line. Until the last step nothing is changed, on this host or any other.
+"""A recovery source begins a new lineage. Until the last step nothing is changed, on this host or any other.
 
-1. The heir's etcd has stopped, and its reports say that it is resuming, so no host starts to vote.
-2. Every host that answers stops voting. The heir must still be the heir by the logs that they are left with.
+1. The recovery source's etcd has stopped, and its reports say that it is resuming, so no host starts to vote.
+2. Every host that answers stops voting. The recovery source must still be the recovery source by the logs
+that they are left with.
 3. Its database is compared with theirs, which are about to be replaced by it.
-4. etcd runs alone on a copy of the heir's data, where no client finds it, until it has served.
+4. etcd runs alone on a copy of the recovery source's data, where no client finds it, until it has served.
 5. If the others are as they were, the copy takes the original's place.
 
 The copy's log starts anew at a snapshot. So members that join get the database, and never replay the empty
@@ -14,11 +15,11 @@ import asyncio
 import dataclasses
 from collections.abc import Awaitable, Callable
 
-from elastic_cp.cluster.ledger import etcd_database, etcd_log, lines, resuming, vetting
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, lineages, restart_rules, source_checks
 from elastic_cp.cluster.ledger.etcd_ledger import serves
 from elastic_cp.cluster.ledger.etcd_process import EtcdProcess
-from elastic_cp.cluster.ledger.fellows import Fellows, Halt
-from elastic_cp.cluster.ledger.lines import Flaw, Report, Reports
+from elastic_cp.cluster.ledger.ledger_peers import Halt, LedgerPeers
+from elastic_cp.cluster.ledger.lineages import Flaw, Report, Reports
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.network import sockets
 from elastic_cp.protocol.core.tasks import every, first
@@ -27,7 +28,7 @@ TRIAL_S = 300.0
 
 
 class Unfit(Exception):
-    """etcd cannot begin a line from this host's data."""
+    """etcd cannot begin a lineage from this host's data."""
 
     def __init__(self, reason: str, flaw: Flaw = Flaw.FAILING) -> None:
         super().__init__(reason)
@@ -35,21 +36,21 @@ class Unfit(Exception):
 
 
 def should_begin(me: str, reports: Reports, hosts: int, *, loses_history: bool) -> bool:
-    is_heir = resuming.heir(reports, hosts) == me
-    return is_heir and (loses_history or not resuming.loses_history(reports, hosts))
+    is_recovery_source = restart_rules.recovery_source(reports, hosts) == me
+    return is_recovery_source and (loses_history or not restart_rules.loses_history(reports, hosts))
 
 
-async def begin_line(
+async def begin_lineage(
     etcd: EtcdProcess,
     folder: MemberFolder,
-    fellows: Fellows,
+    peers: LedgerPeers,
     present: Reports,
     look: Callable[[Reports], Awaitable[dict[str, Report]]],
     *,
     loses_history: bool,
 ) -> bool:
     """False if the `present` hosts are no longer as the decision found them. Raises Unfit."""
-    me, hosts = fellows.me, len(fellows.hosts)
+    me, hosts = peers.me, len(peers.hosts)
     others = [name for name in present if name != me]
 
     async def resumable() -> Reports | None:
@@ -60,17 +61,17 @@ async def begin_line(
             return None
         return reports if should_begin(me, reports, hosts, loses_history=loses_history) else None
 
-    if not all(await every(fellows.order(name, Halt(present[name].log_end)) for name in others)):
+    if not all(await every(peers.order(name, Halt(present[name].log_end)) for name in others)):
         return False
     if not (reports := await resumable()):
         return False
     try:
-        if not await _is_vetted(folder, fellows, reports):
+        if not await _is_vetted(folder, peers, reports):
             return False
         last = await asyncio.to_thread(folder.copy_to_next)
-        await _serve_alone(dataclasses.replace(etcd, folder=folder.next), fellows, last)
+        await _serve_alone(dataclasses.replace(etcd, folder=folder.next), peers, last)
         if reports := await resumable():
-            folder.take_next(resuming.next_resumption(me, reports, hosts))
+            folder.take_next(restart_rules.next_resumption(me, reports, hosts))
         return bool(reports)
     except (OSError, etcd_database.Damaged) as error:
         raise Unfit(str(error) or "etcd does not serve") from error
@@ -78,22 +79,22 @@ async def begin_line(
         folder.discard_next()
 
 
-async def _is_vetted(folder: MemberFolder, fellows: Fellows, reports: Reports) -> bool:
-    members = lines.current(reports, len(fellows.hosts))
+async def _is_vetted(folder: MemberFolder, peers: LedgerPeers, reports: Reports) -> bool:
+    members = lineages.current(reports, len(peers.hosts))
     comparable = (None, Flaw.AHEAD, Flaw.CONTESTED, Flaw.FAILING)
-    names = [name for name, each in members.items() if name != fellows.me and each.flaw in comparable]
-    verdict = await vetting.verdict(folder.path, fellows, names)
-    if verdict is vetting.Verdict.DAMAGED:
+    names = [name for name, each in members.items() if name != peers.me and each.flaw in comparable]
+    verdict = await source_checks.verdict(folder.path, peers, names)
+    if verdict is source_checks.Verdict.DAMAGED:
         folder.flaw = Flaw.DIFFERS
         raise Unfit(Flaw.DIFFERS.value, Flaw.DIFFERS)
-    if verdict is vetting.Verdict.TIED:
+    if verdict is source_checks.Verdict.TIED:
         raise Unfit(Flaw.CONTESTED.value, Flaw.CONTESTED)
-    return verdict is vetting.Verdict.SOUND
+    return verdict is source_checks.Verdict.SOUND
 
 
-async def _serve_alone(etcd: EtcdProcess, fellows: Fellows, last: int) -> None:
+async def _serve_alone(etcd: EtcdProcess, peers: LedgerPeers, last: int) -> None:
     async def until_it_has_a_snapshot() -> None:
-        async with fellows.ledger_at([sockets.join_address(etcd.listen, ports[0])]) as ledger:
+        async with peers.ledger_at([sockets.join_address(etcd.listen, ports[0])]) as ledger:
             while True:
                 found = await asyncio.to_thread(etcd_log.read, etcd.folder)
                 # A snapshot counts once a later write has noted that its entry is committed.

@@ -20,12 +20,12 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.ping import ping
+from elastic_cp.cluster.processes.heap_trim import keep_within
 from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.cluster.processes.run_queue import ask_kernel
 from elastic_cp.cluster.processes.threads import ThreadPools
-from elastic_cp.cluster.processes.trimming import keep_within
 from elastic_cp.cluster.storage import bookmarks, disk, reserve
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.model.paging.pool import Pools

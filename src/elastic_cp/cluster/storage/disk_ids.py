@@ -53,8 +53,8 @@ class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
     mount_point: str = ""
     machine: str = ""
     ledger_host: str = ""
-    lives: tuple[str, ...] = ()
-    """Those of the ledger host, on whatever disk. See `ledger/lines.py`."""
+    incarnations: tuple[str, ...] = msgspec.field(default=(), name="lives")
+    """Those of the ledger host, on whatever disk. See `ledger/lineages.py`."""
 
 
 def read_stamp(path: Path) -> Stamp | None:
@@ -134,8 +134,8 @@ class DiskId:
         return self._record_of_another() is not None and not self.is_missing
 
     @property
-    def lives(self) -> tuple[str, ...]:
-        return self._record.lives if self._record else ()
+    def incarnations(self) -> tuple[str, ...]:
+        return self._record.incarnations if self._record else ()
 
     def why_missing(self) -> str:
         assert self._record is not None
@@ -152,7 +152,7 @@ class DiskId:
         with contextlib.suppress(OSError):
             (self._folder / NOT_IN_USE).touch()
 
-    def stamp(self, lives: Iterable[str] = ()) -> None:
+    def stamp(self, incarnations: Iterable[str] = ()) -> None:
         """Makes this the recorded folder. Raises OSError, unless the record names it already."""
         self._counting.close()
         last, stamp = self._record or self._stamp, self._stamp
@@ -164,7 +164,7 @@ class DiskId:
             path=str(self._folder),
             place=self._place,
             mount_point=str(self._mount.point),
-            lives=tuple(sorted({*self.lives, *lives})),
+            incarnations=tuple(sorted({*self.incarnations, *incarnations})),
         )
         with contextlib.suppress(*[OSError] * is_known):
             self.require_same_mount()

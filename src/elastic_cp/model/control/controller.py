@@ -5,18 +5,18 @@ Every loss and method takes one route:
     stage    what the blocks do                                it ends                       then
     SEARCH   trials on samples, with no center (`search/`)     when trials stop gaining      START
     START    fit the slice mode to the shared rows             after `_starting_steps`       TRAIN
-    TRAIN    local steps, and exchanges with the center        at rest, or out of time       FINISH
+    TRAIN    local steps, and exchanges with the center        converged, or out of time       FINISH
     FINISH   fit the slice mode to the final shared rows       after one step                the verdict
 
-In TRAIN, each round of gauges leads to one of these:
+In TRAIN, each round of progress estimates leads to one of these:
 
     the loss rose markedly       drop the momentum; if there was none, halve the caution
     a plateau, and not precise   halve the step
-    at rest beside a late block  if its private rows may lag, wait for it from now on
-    at rest, on sampled zeros    with few slices, go on with thorough steps until those rest too
-    at rest, and precise         finish
-    the next is expected to be   let the last refit gauge it; if it is not, train on
-    the next may be              where passes are long, look: gauge without a pass
+    converged beside a late block  if its private rows may lag, wait for it from now on
+    converged, on sampled zeros    with few slices, go on with thorough steps until those converge too
+    converged, and precise         finish
+    the next is expected to be   let the last refit estimate it; if it is not, train on
+    the next may be              where passes are long, look: estimate progress without a pass
 
 The controller does no I/O, and knows no time but the `now` that it is given.
 """
@@ -41,9 +41,9 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.model.scalars import as_python
 from elastic_cp.model.solvers.steps import LEAST_STEP, samples_zeros
 from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
-from elastic_cp.model.training.estimating import can_estimate
-from elastic_cp.model.training.groups import gauged_part, needs_confirming
-from elastic_cp.model.training.merging import center_rate
+from elastic_cp.model.training.groups import estimated_part, needs_confirming
+from elastic_cp.model.training.merge_rule import center_rate
+from elastic_cp.model.training.pass_estimates import can_estimate
 
 FORMAT = 2
 REPLICATED_STARTING_STEPS = 8
@@ -52,12 +52,15 @@ GRACE = 1.5
 """A late block costs a step or two, so only one that is much slower is worth leaving out."""
 BRIEF_SLICES_PER_ROW = 32
 """With fewer, a late block's own slices sway the shared rows, and would miss a pass."""
-NEAR_REST = 5.0
-"""The next step may bring a residual below this to rest."""
-NEAR_REST_AFTER_SHARES = 10.0
+NEAR_CONVERGENCE = 5.0
+"""The next step may bring a residual below this to converge."""
+NEAR_CONVERGENCE_AFTER_SHARES = 10.0
 """The same in a cold fit's first whole pass, which gains mostly what its shares lacked."""
 PLATEAU = 1e-3
-"""A round that gains or loses less of what is explained. That may be the gauge's sample, not the tensor."""
+"""A round that gains or loses less of what is explained.
+
+That may be the progress estimate's sample, not the tensor.
+"""
 RISE = {True: 2e-5, False: 0.02}
 """A round that loses more has overshot: by whether the zeros' term is exact, or sampled and so noisy."""
 DRIFT = 3e-3
@@ -83,10 +86,10 @@ CLOSEST = 1 / 40
 """Fewer slices than `MANY_SLICES` are fitted more closely in proportion, down to this part of the tolerance.
 Rows that lag hold the momentum back, so the pace seems lower than it is."""
 MOST_PASSES = 3000
-MOST_UNGAUGED_PASSES = 4
+MOST_UNMEASURED_PASSES = 4
 MOST_ESTIMATES = 3
 MOST_THOROUGH_DRAWN_PASSES = 300
-"""If thorough steps must still draw their zeros, their noise may never let every group rest."""
+"""If thorough steps must still draw their zeros, their noise may never let every group converge."""
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
 DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
@@ -128,11 +131,11 @@ class Memory(msgspec.Struct):
     """The part of the momentum that drifts have left."""
     trend: Trend = Trend()
     guessed: bool = False
-    """Whether a last refit was begun before the fit was known to rest, and has not ended."""
+    """Whether a last refit was begun before the fit was known to converge, and has not ended."""
     confirming: bool = False
-    """Whether the fit has seemed to rest beside a late block, so that every step now waits."""
+    """Whether the fit has seemed to converge beside a late block, so that every step now waits."""
     thorough_from: float | None = None
-    """The passes after which sampled steps came to rest, and thorough ones took over."""
+    """The passes after which sampled steps converged, and thorough ones took over."""
 
 
 class Controller:
@@ -145,7 +148,7 @@ class Controller:
         self._quorum = Quorum(problem.blocks, GRACE)
         plain_stride = 1 + MOMENTUM[0] * self._loss.by_counts  # As in `_onward`.
         self._lateness = Lateness(problem.blocks, self._memory.trend.travelled, plain_stride)
-        self._gauges = Stationarity(problem, self._memory.trend, self._lateness)
+        self._progress_estimates = Stationarity(problem, self._memory.trend, self._lateness)
         self._periods = Periods()
         self._refined_in = 0
         """The latest step that had a larger step size, or only a share of the slices."""
@@ -153,7 +156,7 @@ class Controller:
         self._grow_share(first_share(problem))
         self._mass: Array | None = None
         self._caution = self._most_caution = 0.5**setbacks
-        self._ungauged = math.inf
+        self._unmeasured = math.inf
         """Passes."""
         self._spread = self._heeded_drift = 0.0
         self._estimates = 0
@@ -194,13 +197,13 @@ class Controller:
             self._doubt, self._memory.converged = DROWNED, False
         is_out_of_time = self._is_out_of_time(tally, now)
         self._stopping |= is_out_of_time
-        if done.final and done.gauge:
-            self._gauges.record(tally, gauged=True)
+        if done.final and done.progress_estimate:
+            self._progress_estimates.record(tally, is_measured=True)
             self._memory.guessed = False
-            if (is_at_rest := self._shows_rest()) or self._stopping:
-                self._memory.stage, self._memory.converged = Stage.FINISH, is_at_rest and not self._doubt
+            if (is_converged := self._shows_convergence()) or self._stopping:
+                self._memory.stage, self._memory.converged = Stage.FINISH, is_converged and not self._doubt
             elif done.look:
-                self._heed_gauges(tally)
+                self._heed_progress_estimates(tally)
         if done.final and not done.look and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
             return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._doubt)
@@ -215,21 +218,21 @@ class Controller:
             if is_out_of_time or self._memory.started >= _starting_steps(self._problem):
                 self._memory.stage = Stage.TRAIN
         elif self.stage is Stage.TRAIN and not done.refit:
-            self._gauges.record(tally, done.gauge)
-            if done.gauge and self._gauges.diverged():
+            self._progress_estimates.record(tally, done.progress_estimate)
+            if done.progress_estimate and self._progress_estimates.diverged():
                 return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
             self._adapt(tally, done)
         if self.stage is Stage.TRAIN and (self._stopping or self._memory.passes >= MOST_PASSES):
             self._memory.stage = Stage.FINISH
-            if self._gauges.is_beyond_rest and self._is_precise and not self._doubt:
+            if self._progress_estimates.is_beyond_rest and self._is_precise and not self._doubt:
                 self._memory.converged = self._is_refined(range(self._problem.blocks))
 
         if self.stage is Stage.FINISH and len(tally.work) < self._problem.blocks:
             # Late blocks would still move the shared rows, so gather them first.
-            self.plan = Plan(barrier=True, passes=0, gauge=False)
+            self.plan = Plan(barrier=True, passes=0, progress_estimate=False)
         elif self._may_guess(tally):
-            self._memory.guessed, self._ungauged = True, 0
-            plan = replace(self._refit_plan(final=True), gauge=True, look=self._has_long_passes())
+            self._memory.guessed, self._unmeasured = True, 0
+            plan = replace(self._refit_plan(final=True), progress_estimate=True, look=self._has_long_passes())
             self.plan = self._timed(plan, now)
         else:
             self.plan = self._timed(self._next_plan(first=done.refit and not done.final), now)
@@ -254,7 +257,9 @@ class Controller:
         self.plan = self._next_plan(first=True)
 
     def memory(self) -> bytes:
-        return msgspec.msgpack.encode(replace(self._memory, trend=self._gauges.trend()), enc_hook=as_python)
+        return msgspec.msgpack.encode(
+            replace(self._memory, trend=self._progress_estimates.trend()), enc_hook=as_python
+        )
 
     def status(self) -> dict[str, float]:
         return {"step": self.plan.step, "pull": self.plan.pull, "momentum": self.plan.momentum} | self._status
@@ -289,7 +294,7 @@ class Controller:
     def _adapt(self, tally: Tally, done: Plan) -> None:
         memory, passes = self._memory, tally.typical.passes
         memory.passes += min(passes, 1)
-        self._ungauged += passes
+        self._unmeasured += passes
         memory.accelerated += 1
         self._is_precise = tally.precise
         memory.whole = memory.whole + 1 if done.share == 1 else 0
@@ -298,52 +303,61 @@ class Controller:
         self._measure_pull(tally)
         self._status["period_passes"] = passes
         self._status["pass_seconds"] = tally.typical.pass_seconds
-        if done.gauge:
-            self._heed_gauges(tally)
+        if done.progress_estimate:
+            self._heed_progress_estimates(tally)
         self._estimated = (self._estimated + 1) * done.estimated
 
-    def _heed_gauges(self, tally: Tally) -> None:
-        memory, gauges = self._memory, self._gauges
-        self._status["probe_loss"] = gauges.rounds[-1].loss
+    def _heed_progress_estimates(self, tally: Tally) -> None:
+        memory, progress_estimates = self._memory, self._progress_estimates
+        self._status["probe_loss"] = progress_estimates.rounds[-1].loss
         # EM's rate on a row is about the gain g for each count. So after a step of x, x² / g is left of g.
-        gauged = gauged_part(self._problem) * self._problem.totals.nnz
+        measured = estimated_part(self._problem) * self._problem.totals.nnz
         closer = min(max(self._problem.shape[self._problem.slice_mode] / MANY_SLICES, CLOSEST), 1.0)
-        memory.tolerance = min(gauges.explained / gauged, 1.0) * closer
-        if gauges.gain >= -self._rise:
+        memory.tolerance = min(progress_estimates.explained / measured, 1.0) * closer
+        if progress_estimates.gain >= -self._rise:
             self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
         elif memory.accelerated > 2:
             memory.accelerated = 0
-        elif gauges.gain < -PLATEAU:
+        elif progress_estimates.gain < -PLATEAU:
             self._caution, memory.accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
         self._heed_drift()
 
-        if len(gauges.rounds) > 1:
-            self._grow_share(max(2 * memory.share, NEAR_REST / max(gauges.residual, 1), self._periods.cost))
+        if len(progress_estimates.rounds) > 1:
+            self._grow_share(
+                max(
+                    2 * memory.share,
+                    NEAR_CONVERGENCE / max(progress_estimates.residual, 1),
+                    self._periods.cost,
+                )
+            )
         if not tally.precise:
-            if gauges.gain < PLATEAU and self._is_refined(tally.work):
+            if progress_estimates.gain < PLATEAU and self._is_refined(tally.work):
                 memory.step, self._refined_in = memory.step / 2, self._lateness.steps
-                gauges.restart()
-        elif self._shows_rest() and memory.whole > 1:  # A share can miss a few busy slices.
-            if self._loss.closed_form or gauges.had_every_block(gauges.window):
-                self._doubt = OVERFLOWED if gauges.is_wild() else self._doubt
+                progress_estimates.restart()
+        elif self._shows_convergence() and memory.whole > 1:  # A share can miss a few busy slices.
+            if self._loss.closed_form or progress_estimates.had_every_block(progress_estimates.window):
+                self._doubt = OVERFLOWED if progress_estimates.is_wild() else self._doubt
                 if needs_confirming(self._problem) and not (self._problem.thorough or self._doubt):
                     return self._become_thorough()
                 memory.stage, memory.converged = Stage.FINISH, not self._doubt
             elif not memory.confirming:
                 # A late block's private rows take one step a visit, and so hold back a fit that creeps.
                 memory.confirming = True
-                gauges.start_afresh()
-        elif math.isfinite(gauges.residual):
-            self._status["residual"] = gauges.residual
+                progress_estimates.start_afresh()
+        elif math.isfinite(progress_estimates.residual):
+            self._status["residual"] = progress_estimates.residual
         if self.stage is Stage.TRAIN and self._has_waited_in_vain():
             memory.stage, self._doubt = Stage.FINISH, UNCONFIRMED
 
     def _become_thorough(self) -> None:
-        """Every step now waits, so that no round adds up gauges of both kinds."""
+        """Every step now waits, so that no round adds up progress estimates of both kinds."""
         memory, self._problem = self._memory, replace(self._problem, thorough=True)
         memory.thorough_from, memory.confirming, memory.inertia = memory.passes, True, 1.0
-        self._gauges, self._rise = self._gauges.anew(self._problem), RISE[not samples_zeros(self._problem)]
-        self._ungauged, self._heeded_drift, memory.step = math.inf, 0.0, min(memory.step, LEAST_STEP)
+        self._progress_estimates, self._rise = (
+            self._progress_estimates.anew(self._problem),
+            RISE[not samples_zeros(self._problem)],
+        )
+        self._unmeasured, self._heeded_drift, memory.step = math.inf, 0.0, min(memory.step, LEAST_STEP)
 
     def _has_waited_in_vain(self) -> bool:
         since = self._memory.thorough_from
@@ -353,13 +367,13 @@ class Controller:
     def _heed_drift(self) -> None:
         """Only multiplicative steps have enough momentum for that."""
         if self._loss.nonnegative and samples_zeros(self._problem):
-            self._heeded_drift = min(self._heeded_drift, lost := self._gauges.lost)
+            self._heeded_drift = min(self._heeded_drift, lost := self._progress_estimates.lost)
             if lost > self._heeded_drift + DRIFT:
                 self._heeded_drift, self._memory.inertia = lost, self._memory.inertia / 2
 
-    def _shows_rest(self) -> bool:
+    def _shows_convergence(self) -> bool:
         """A cold fit moves far in its first whole pass, so the next estimate's noise could hide a gain."""
-        is_flat = self._gauges.residual <= 1 and (self._problem.warm or self._estimated != 1)
+        is_flat = self._progress_estimates.residual <= 1 and (self._problem.warm or self._estimated != 1)
         return is_flat and self._is_refined(range(self._problem.blocks))
 
     def _is_refined(self, blocks: Iterable[int]) -> bool:
@@ -371,7 +385,8 @@ class Controller:
         self._memory.share = min(2.0 ** math.ceil(math.log2(share)), 1.0)
 
     def _may_guess(self, tally: Tally) -> bool:
-        """A gauge tells of the center before its step, so waiting to know costs a whole pass more.
+        """A progress estimate tells of the center before its step, so waiting to know costs a whole pass
+        more.
 
         Where passes are long, a look costs little and risks nothing, so it is taken whenever there is hope.
         """
@@ -380,15 +395,17 @@ class Controller:
         if not (self.stage is Stage.TRAIN and is_cheap and is_whole and tally.precise):
             return False
         if self._has_long_passes():
-            residual, whole = self._gauges.residual, self._memory.whole
+            residual, whole = self._progress_estimates.residual, self._memory.whole
             is_early = self._problem.warm and whole <= 2
-            return whole > 0 and self._is_gauge_due() and (is_early or residual <= NEAR_REST)
-        fall = self._gauges.fall**0.8  # Falls grow a little milder.
+            return (
+                whole > 0 and self._is_progress_estimate_due() and (is_early or residual <= NEAR_CONVERGENCE)
+            )
+        fall = self._progress_estimates.fall**0.8  # Falls grow a little milder.
         if self._problem.warm or first_share(self._problem) <= 1 / 2:
             # Of what other slices left to gain, the first whole pass takes nearly all. If much more is needed
             # the data differ, and the pace may swing.
             fall = 0 if self._memory.whole == 2 else fall if self._memory.whole < SHORT_FIT else 1
-        expected = self._gauges.residual * min(max(fall, 1 / NEAR_REST), 1)
+        expected = self._progress_estimates.residual * min(max(fall, 1 / NEAR_CONVERGENCE), 1)
         return self._memory.whole > 1 and expected <= 1
 
     def _has_long_passes(self) -> bool:
@@ -401,7 +418,9 @@ class Controller:
         return self._periods.passes if gains and self._settings.method == "elastic" else 1.0
 
     def _refit_plan(self, *, final: bool) -> Plan:
-        return replace(self._common_plan(), barrier=True, anew=True, refit=True, final=final, gauge=False)
+        return replace(
+            self._common_plan(), barrier=True, anew=True, refit=True, final=final, progress_estimate=False
+        )
 
     def _common_plan(self) -> Plan:
         memory, turn = self._memory, self._lateness.steps
@@ -444,11 +463,15 @@ class Controller:
         )
         # Huber's threshold falls at each plateau, and a held center is always on one.
         waits |= self._loss.robust and not self._is_precise
-        if gauge := self._is_gauge_due() or bool(self._quorum.behind):
-            self._ungauged = 0
+        if progress_estimate := self._is_progress_estimate_due() or bool(self._quorum.behind):
+            self._unmeasured = 0
         anchor = memory.share == 1 and not memory.whole and self._may_estimate()
-        near = NEAR_REST if self._problem.warm else NEAR_REST_AFTER_SHARES
-        is_near = self._gauges.residual <= near and self._gauges.gain > 0 and self._deadline == math.inf
+        near = NEAR_CONVERGENCE if self._problem.warm else NEAR_CONVERGENCE_AFTER_SHARES
+        is_near = (
+            self._progress_estimates.residual <= near
+            and self._progress_estimates.gain > 0
+            and self._deadline == math.inf
+        )
         estimated = self._estimates > 0 and is_near and self._has_long_passes()
         self._estimates = MOST_ESTIMATES if anchor else (self._estimates - 1) * estimated
         return replace(
@@ -463,13 +486,13 @@ class Controller:
             onward=self._onward(),
             share=memory.share,
             pull=self._pull(),
-            gauge=gauge,
+            progress_estimate=progress_estimate,
             anchor=anchor,
             estimated=estimated,
         )
 
     def _may_estimate(self) -> bool:
-        """The first whole pass takes in what is new, and the next few are mostly there to show rest."""
+        """The first whole pass takes in what is new, and the next few mostly show convergence."""
         return self._is_plain() and can_estimate(self._problem)
 
     def _may_be_brief(self) -> bool:
@@ -483,15 +506,18 @@ class Controller:
         settings = self._settings
         return self._is_em and self._problem.has_private_slices and not (settings.period or settings.batch)
 
-    def _is_gauge_due(self) -> bool:
-        return self._ungauged >= min(max(1, self._gauges.window // 2), MOST_UNGAUGED_PASSES) - 0.1
+    def _is_progress_estimate_due(self) -> bool:
+        return (
+            self._unmeasured
+            >= min(max(1, self._progress_estimates.window // 2), MOST_UNMEASURED_PASSES) - 0.1
+        )
 
     def _momentum(self) -> float:
         steps = self._memory.accelerated
         if steps < 2 or self._settings.method == "tied":
             return 0.0
         is_early = self._memory.passes <= steps <= 3 and not self._problem.warm
-        if self._is_em and is_early and self._gauges.gain > PLATEAU:
+        if self._is_em and is_early and self._progress_estimates.gain > PLATEAU:
             return LEAP * self._caution
         part = min(max((steps - 1) / (steps + 2), MOMENTUM[0]), MOMENTUM[1])
         return part * self._most_caution * self._memory.inertia

@@ -7,7 +7,10 @@ import numpy as np
 from elastic_cp.model.control.tally import Tally
 
 STALE = 0.25
-"""Steps, as a mean over the nonzeros. A rest must be seen from the last exchange of blocks further behind."""
+"""Steps, as a mean over the nonzeros.
+
+A stationary point must be seen from the last exchange of blocks further behind.
+"""
 HELD = 0.75
 """The same. By then the others have settled around the late blocks' proposals."""
 SLIGHT = 1 / 32
@@ -48,7 +51,9 @@ class Lateness:
 
     @property
     def has_jumped(self) -> bool:
-        """Whether the latest step took in late blocks of some weight, whose effect no gauge has shown yet."""
+        """Whether the latest step took in late blocks of some weight, whose effect no progress estimate has
+        shown yet.
+        """
         returned = (self._heard_in == self.steps) & (self._heard_before < self.steps - 1)
         return bool(returned @ self._shares > SLIGHT)
 
@@ -63,7 +68,7 @@ class Lateness:
 
     def _longest_stride(self) -> float:
         """A proposal pulls the center back to where it came from. Once the late ones' pull undoes a whole
-        step, the momentum is spent, and counting on it would make a held center seem to be at rest.
+        step, the momentum is spent, and counting on it would make a held center seem to have converged.
         """
         if not (late := self._shares * (self._heard_in < self.steps)).any():
             return np.inf

@@ -12,8 +12,8 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.lateness import Lateness
-from elastic_cp.model.control.tally import Tally, add_gauges
-from elastic_cp.model.exchange import Gauge
+from elastic_cp.model.control.tally import Tally, add_progress_estimates
+from elastic_cp.model.exchange import ProgressEstimate
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import samples_zeros
@@ -21,7 +21,10 @@ from elastic_cp.model.training.groups import has_slight_noise, noisy_groups
 
 HORIZON = 200
 OVERALL_GAIN = 0.01
-"""Of the gain over the null model. A fit is at rest if `HORIZON` passes at its present pace gain no more."""
+"""Of the gain over the null model.
+
+A fit is converged if `HORIZON` passes at its present pace gain no more.
+"""
 LEAST_DRAWN_GAIN = 0.01
 """Of the deviance, where a log link draws its zeros. No sample tells a hundredth of that from no gain."""
 GROUP_GAIN = 0.12
@@ -30,7 +33,7 @@ MANY_SLICES = 1 << 15
 """With fewer, a group may be a handful of them whose gain on the null model is near zero."""
 NEAR_ZERO, NEAR_ZERO_RIGOUR, NEAR_ZERO_PATIENCE = 0.1, 10, 2
 """Where a small group has under this part of the median gain, a 512th may have next to none. So groups must
-then be so many times as slow, until the fit has gone this many times as far as to its first rest."""
+then be so many times as slow, until the fit has gone this many times as far as to its first convergence."""
 LEAST_GAIN = 0.1
 """Of the mean group's. "Converged" holds a group against at least this."""
 NOISY_PATIENCE = 200
@@ -38,16 +41,18 @@ NOISY_PATIENCE = 200
 SHORT_FIT = 5
 """Rounds. The window is a third of those beyond them."""
 CREEPING_FIT = 15
-"""Rounds. A fit that rests in fewer has a pace that falls steeply, and leaves little to any slice."""
+"""Rounds. A fit that converges in fewer has a pace that falls steeply, and leaves little to any slice."""
 GATHERING = 0.5
-"""A fit whose residual rises above this may be leaving a saddle, which a short window would take for rest."""
+"""A fit whose residual rises above this may be leaving a saddle, which a short window would take for
+convergence.
+"""
 RECALLED = 25
 """Rounds of before the wait for late blocks that then count again. Under noise a rise tells nothing."""
 LONGEST_WINDOW = 100
 LEAST_NOISY_WINDOW = 3
 """Where steps sample their zeros, one round may be flat by chance, and cannot show its own error."""
 LEAST_THOROUGH_WINDOW = 8
-"""Steps that confirm a rest begin without momentum."""
+"""Steps that confirm convergence begin without momentum."""
 DIVERGENCE = 0.5
 WORSE_THAN_NULL = 0.01
 """Of the deviance. A fit that is so much worse may have diverged."""
@@ -55,8 +60,9 @@ WILD = 100.0
 """The same for one that surely has."""
 REMEMBERED_PACES = 8
 CLOSING_IN, ROUNDING = 0.1, 1e-7
-"""Least squares is not at rest while a round removes this part of what is left, down to the gauge's rounding.
-Of a nearly exact tensor that is next to nothing of the deviance, but a cell's error goes as its root."""
+"""Least squares is not converged while a round removes this part of what is left, down to the progress
+estimate's rounding. Of a nearly exact tensor that is next to nothing of the deviance, but a cell's error goes
+as its root."""
 
 
 class Round(NamedTuple):
@@ -69,7 +75,10 @@ class Round(NamedTuple):
 
 
 class Trend(msgspec.Struct, frozen=True, array_like=True):
-    """What an epoch leaves to the next. A new replica gauges another sample, so only differences hold."""
+    """What an epoch leaves to the next.
+
+    A new replica estimates from another sample, so only differences hold.
+    """
 
     travelled: float = 0.0
     paces: list[tuple[float, float]] = []
@@ -81,8 +90,8 @@ class Stationarity:
     def __init__(self, problem: Problem, earlier: Trend, lateness: Lateness) -> None:
         self._earlier = earlier
         self.rounds: list[Round] = []
-        self._total = Gauge(0.0, 0.0, np.zeros(()))
-        """Of every block's latest gauge."""
+        self._total = ProgressEstimate(0.0, 0.0, np.zeros(()))
+        """Of every block's latest progress estimate."""
         self._lateness = lateness
         self._first_loss = self._least_loss = np.inf
         self._count = self._set_aside = 0
@@ -99,29 +108,29 @@ class Stationarity:
         self._most_recalled = 0 if samples_zeros(problem) else RECALLED
         self._is_quadratic = loss_of(problem).quadratic
         self._group_paces = list(earlier.paces)
-        self._first_rest = np.inf if problem.settings.method in ("elastic", "sync") else 0.0
+        self._first_convergence = np.inf if problem.settings.method in ("elastic", "sync") else 0.0
         """The travel by then. The other methods are too slow to go on from there."""
         self.is_beyond_rest = False
-        """Whether the latest round was at rest, but for `NEAR_ZERO_RIGOUR`."""
+        """Whether the latest round was converged, but for `NEAR_ZERO_RIGOUR`."""
         self._may_go_wild = loss_of(problem).log_link and not problem.settings.ridge
         self.residual = np.inf
-        """At most 1 at rest: what `HORIZON` passes would gain, over what they may."""
+        """At most 1 converged: what `HORIZON` passes would gain, over what they may."""
         self.fall = 1.0
         """The residual over the one before, if there was one."""
 
-    def record(self, tally: Tally, gauged: bool) -> None:
-        """Takes in a step. If it was `gauged`, it ends a round, which tells of the center before it."""
+    def record(self, tally: Tally, is_measured: bool) -> None:
+        """Takes in a step. With a progress estimate it ends a round, which tells of the center before it."""
         travelled = self._lateness.travelled
-        # A late gauge tells of gains that were made long ago.
+        # A late progress estimate tells of gains that were made long ago.
         if past := tally.before(self._lateness.steps):
             groups = 0 if past.groups is None else past.groups
             self.rounds = [
                 each._replace(loss=each.loss + past.loss, groups=each.groups + groups) for each in self.rounds
             ]
         self._lateness.record(tally)
-        self._total = add_gauges([self._total, tally.change]) or self._total
-        self._complete_rounds = self._complete_rounds + gauged if len(tally.work) == self._blocks else 0
-        if gauged:
+        self._total = add_progress_estimates([self._total, tally.change]) or self._total
+        self._complete_rounds = self._complete_rounds + is_measured if len(tally.work) == self._blocks else 0
+        if is_measured:
             loss = self._total.loss
             latest = Round(self._lateness.steps, travelled, loss, np.asarray(self._total.groups))
             self.rounds = [*(self.rounds[-LONGEST_WINDOW:] or self._leading_to(latest)), latest]
@@ -166,11 +175,14 @@ class Stationarity:
         return min(max(self._least_window, (self._count - SHORT_FIT) // 3), LONGEST_WINDOW)
 
     def had_every_block(self, rounds: int) -> bool:
-        """Over so many of the latest. The round in which a late block returns still has its old gauge."""
+        """Over so many of the latest.
+
+        The round in which a late block returns still has its old progress estimate.
+        """
         return self._complete_rounds > rounds + 1
 
     def anew(self, problem: Problem) -> "Stationarity":
-        """For gauges of another kind, whose next tally gives their change from these."""
+        """For progress estimates of another kind, whose next tally gives their change from these."""
         other = Stationarity(problem, Trend(self._lateness.travelled), self._lateness)
         other._total = self._total
         return other
@@ -183,7 +195,7 @@ class Stationarity:
     def restart(self) -> None:
         """Forgets the rounds so far, when those to come will take steps of another size."""
         del self.rounds[:-1]
-        # A long fit keeps most of its window, or the top of a swing would pass for rest.
+        # A long fit keeps most of its window, or the top of a swing would pass for convergence.
         self._count, self.residual = max(1, self._count - SHORT_FIT), np.inf
 
     def trend(self) -> Trend:
@@ -245,8 +257,8 @@ class Stationarity:
         by_group = pace * self._lasting(pace) / GROUP_GAIN
         residual = max(overall, by_group, self._part_removed() / CLOSING_IN)
         if residual <= 1 and self._count > CREEPING_FIT and self._are_gains_near_zero():
-            self._first_rest = min(self._first_rest, travelled[-1])
-            if travelled[-1] < NEAR_ZERO_PATIENCE * self._first_rest:
+            self._first_convergence = min(self._first_convergence, travelled[-1])
+            if travelled[-1] < NEAR_ZERO_PATIENCE * self._first_convergence:
                 self.is_beyond_rest = True
                 return max(residual, NEAR_ZERO_RIGOUR * by_group)
         return residual

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from elastic_cp.model.exchange import Gauge, Report
+from elastic_cp.model.exchange import ProgressEstimate, Report
 
 
 class Typical(NamedTuple):
@@ -32,14 +32,14 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     drowned: bool
     finite: bool
     mass: np.ndarray | None
-    change: Gauge | None
-    """What the gauges have changed by, from none at first."""
+    change: ProgressEstimate | None
+    """What the progress estimates have changed by, from none at first."""
     turn: int | None = None
     """The latest that any report gives."""
-    overdue: Gauge | None = None
+    overdue: ProgressEstimate | None = None
     """The part of the change that is of earlier turns."""
 
-    def before(self, turn: int | None) -> Gauge | None:
+    def before(self, turn: int | None) -> ProgressEstimate | None:
         """The part of the change that is of turns before this one, or the tally's own."""
         return self.overdue if self.turn in (turn, None) else self.change
 
@@ -60,25 +60,32 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             any(term.drowned for term in terms),
             all(term.finite for term in terms),
             np.sum(masses, axis=0) if masses else None,
-            add_gauges(term.change for term in terms),
+            add_progress_estimates(term.change for term in terms),
             turn,
-            add_gauges(term.before(turn) for term in terms),
+            add_progress_estimates(term.before(turn) for term in terms),
         )
 
 
 class Tallier:
-    """Remembers each block's last gauge. One controller must be given every tally that it makes."""
+    """Remembers each block's last progress estimate.
+
+    One controller must be given every tally that it makes.
+    """
 
     def __init__(self) -> None:
-        self._gauges: dict[int, Gauge] = {}
+        self._progress_estimates: dict[int, ProgressEstimate] = {}
 
     def __call__(self, reports: Mapping[int, Report]) -> Tally:
         return Tally.add([self._one(block, report) for block, report in reports.items()])
 
     def _one(self, block: int, report: Report) -> Tally:
-        gauge, last, passes = report.gauge, self._gauges.get(block), report.passes or 1
-        if gauge:
-            self._gauges[block] = gauge
+        progress_estimate, last, passes = (
+            report.progress_estimate,
+            self._progress_estimates.get(block),
+            report.passes or 1,
+        )
+        if progress_estimate:
+            self._progress_estimates[block] = progress_estimate
         return Tally(
             {block: (report.entries, round(report.entries / passes))},
             Typical(report.passes, report.seconds / passes, report.spread, report.moved),
@@ -86,22 +93,22 @@ class Tallier:
             report.entries / passes * report.stride,
             report.precise,
             report.drowned,
-            report.finite and (gauge is None or bool(np.isfinite(gauge.loss))),
+            report.finite and (progress_estimate is None or bool(np.isfinite(progress_estimate.loss))),
             report.mass,
-            _plus(gauge, last, -1) if gauge and last else gauge,
+            _plus(progress_estimate, last, -1) if progress_estimate and last else progress_estimate,
             report.turn,
         )
 
 
-def add_gauges(gauges: Iterable[Gauge | None]) -> Gauge | None:
-    terms = [gauge for gauge in gauges if gauge]
+def add_progress_estimates(progress_estimates: Iterable[ProgressEstimate | None]) -> ProgressEstimate | None:
+    terms = [progress_estimate for progress_estimate in progress_estimates if progress_estimate]
     return functools.reduce(_plus, terms) if terms else None
 
 
-def _plus(one: Gauge, other: Gauge, sign: int = 1) -> Gauge:
-    """An empty block's gauge has no groups."""
+def _plus(one: ProgressEstimate, other: ProgressEstimate, sign: int = 1) -> ProgressEstimate:
+    """An empty block's progress estimate has no groups."""
     groups = one.groups
     if other.groups is not None:
         groups = sign * other.groups + (0 if groups is None else groups)
     saturated = one.saturated + sign * other.saturated
-    return Gauge(one.loss + sign * other.loss, one.null + sign * other.null, groups, saturated)
+    return ProgressEstimate(one.loss + sign * other.loss, one.null + sign * other.null, groups, saturated)

@@ -17,24 +17,24 @@ from elastic_cp.model.exchange import Score
 from elastic_cp.model.losses import Loss, NonnegativeLoss, loss_of
 from elastic_cp.model.null_model import full_margins, full_total
 from elastic_cp.model.prediction.estimate import Estimate, chosen_noise, scatter
-from elastic_cp.model.prediction.smoothing import (
+from elastic_cp.model.prediction.holdout_split import (
+    Fit,
+    Held,
+    is_full,
+    with_values,
+)
+from elastic_cp.model.prediction.smoothed_model import (
     MARGINS_SHARE,
     counted,
     is_sparse,
     smoothed_mix,
     smoothed_odds,
 )
-from elastic_cp.model.prediction.splitting import (
-    Fit,
-    Held,
-    is_full,
-    with_values,
-)
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import TENSOR_SAMPLE, ZERO, AllCells
-from elastic_cp.model.solvers import faint
-from elastic_cp.model.training.filling import filled
+from elastic_cp.model.solvers import ill_conditioning
 from elastic_cp.model.training.general import GeneralReplica
+from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.poisson import TINY
 from elastic_cp.model.training.replica import refit_private
 from elastic_cp.model.training.slice_rows import cells_of, margins_of, selected
@@ -44,7 +44,7 @@ MOST_FILLINGS, SETTLED = 12, 0.02
 REFITS, NEWTON_STEPS = 2, 4
 EXPECTED = 0.5
 """Of the typical held value. A sparse tensor whose model expects more is dense wherever it has entries."""
-FAINT = 0.02
+ILL_CONDITIONED = 0.02
 """The mean square of the values' relative distance from the null model."""
 DRAWS = 1 << 13
 """Of cells, for what the absent ones cost."""
@@ -94,9 +94,11 @@ def optimism(
     loss, own, weights = loss_of(problem), block.slice_mode, held.stands_for * held.part
     own_margins, margins, total = margins, full_margins(block, margins, problem), full_total(problem, block)
     null, (x, of_cells) = _null(loss, margins, held.cells, total), loss.exposed(held.whole, held.observed)
-    is_faint = _is_faint(loss, block, held, null)
+    is_ill_conditioned = _is_ill_conditioned(loss, block, held, null)
     refit = (
-        _by_newton(loss, own, factors) if is_faint else _by_steps(problem, block, own_margins, factors, check)
+        _by_newton(loss, own, factors)
+        if is_ill_conditioned
+        else _by_steps(problem, block, own_margins, factors, check)
     )
 
     def gains(m: Array, of_slices: Array) -> Array:
@@ -109,7 +111,7 @@ def optimism(
         absent -= _absent(loss, block, margins, factors).loss
 
     # Where blocks share slices, the saved rows have seen more than this one can fit them to.
-    is_own = problem.has_private_slices and not is_faint
+    is_own = problem.has_private_slices and not is_ill_conditioned
     seen = factors if is_own else refit(with_values(block, held, held.whole), None)
     rest = _rest(loss, block, held, null)
     with_it = predicted_at(problem, seen, held.cells, sums)
@@ -148,11 +150,11 @@ def optimism(
     return Estimate(float(lost.sum()) + absent, variance, float(noise @ (1 / held.stands_for)), float(doubt))
 
 
-def _is_faint(loss: Loss, block: Block, held: Held, null: Array) -> bool:
+def _is_ill_conditioned(loss: Loss, block: Block, held: Held, null: Array) -> bool:
     if not loss.nonnegative or loss.binary or block.only_given or not is_full(block):
         return False
     means = null / loss.model_for(np.ones(())) * (1 if held.observed is None else held.observed)
-    return bool(((held.whole - means) ** 2 / (means + TINY)).sum() < FAINT * held.whole.sum())
+    return bool(((held.whole - means) ** 2 / (means + TINY)).sum() < ILL_CONDITIONED * held.whole.sum())
 
 
 def _by_newton(loss: Loss, own: int, factors: Sequence[Array]) -> Fit:
@@ -161,7 +163,9 @@ def _by_newton(loss: Loss, own: int, factors: Sequence[Array]) -> Fit:
 
     def refit(values: Block, start: list[Array] | None) -> list[Array]:
         rows = (start or factors)[own]
-        rows, _ = faint.refitted(filled(values, rows, shared, unit), unit, rows, shared, NEWTON_STEPS)
+        rows, _ = ill_conditioning.refitted(
+            filled(values, rows, shared, unit), unit, rows, shared, NEWTON_STEPS
+        )
         return _with(factors, own, rows)
 
     return refit

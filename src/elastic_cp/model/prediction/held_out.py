@@ -17,11 +17,11 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.exchange import Baseline
-from elastic_cp.model.prediction import general, poisson, splitting
+from elastic_cp.model.prediction import general, holdout_split, poisson
 from elastic_cp.model.prediction.afresh import fit_of, fitted
 from elastic_cp.model.prediction.estimate import Estimate, mean_of
 from elastic_cp.model.prediction.interval import OTHER_OPTIMUM, HeldOut
-from elastic_cp.model.prediction.smoothing import is_sparse
+from elastic_cp.model.prediction.smoothed_model import is_sparse
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.slice_rows import selected
 
@@ -64,7 +64,7 @@ class _OutOfTime(Exception):
 
 def is_fitted_afresh(problem: Problem) -> bool:
     few, most = _limits(problem)
-    return splitting.FOLDS <= problem.totals.nnz <= min(few, most) and not (
+    return holdout_split.FOLDS <= problem.totals.nnz <= min(few, most) and not (
         problem.assigning or problem.fixed
     )
 
@@ -104,7 +104,7 @@ def gain_afresh(
     nodes, method = validated_blocks(problem), _method(problem, tensor, counts_rows)
     tensor, found, fits = method.listed(tensor), list[Estimate](), list[float]()
     gain = (poisson if method.has_kernel else general).gain_afresh
-    most, was_hurried = min(splitting.FOLDS, MOST_FOLDS_A_NODE * len(nodes)), False
+    most, was_hurried = min(holdout_split.FOLDS, MOST_FOLDS_A_NODE * len(nodes)), False
     latest: tuple[Block, list[Array]]
 
     def fit(number: int, block: Block, start: list[Array] | None) -> list[Array]:
@@ -125,7 +125,7 @@ def gain_afresh(
     for number in range(nodes.index(index), most, len(nodes)):
         if found and (stopped() or (number >= _folds(problem) and not needs_more())):
             break
-        held = splitting.fold(tensor, number, method.are_events)
+        held = holdout_split.fold(tensor, number, method.are_events)
         if not held.x.size:
             continue
         with np.errstate(all="ignore"):
@@ -136,7 +136,7 @@ def gain_afresh(
                 was_hurried = True
             found.append(_as_share(estimate, baseline))
             fits = fits or [fit_of(problem, *latest)]
-    lacked = 1 / splitting.folds_of(tensor)
+    lacked = 1 / holdout_split.folds_of(tensor)
     return HeldOut(tuple(found), lacked=lacked, fit=fits[0] if fits else None, was_hurried=was_hurried)
 
 
@@ -203,7 +203,7 @@ def _optimism(
     sample = method.listed(sample)
     optimism = poisson.optimism if method.has_kernel else partial(general.optimism, check=check)
     draws = range(min(round(part), math.ceil(MOST_FOLDS * times)) or 1)
-    helds = (splitting.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
+    helds = (holdout_split.one_of_each_slice(sample, draw, method.are_events) for draw in draws)
     with np.errstate(all="ignore"):
         mean = mean_of([optimism(problem, sample, held, margins, factors, whole.sums) for held in helds])
         return _as_share(mean, whole.baseline, -problem.blocks * block.sizes[own] / slices)
@@ -218,7 +218,7 @@ def _as_share(estimate: Estimate, baseline: Baseline, times: float = 1.0) -> Est
 
 
 def _folds(problem: Problem) -> int:
-    return min(MOST_FOLDS, math.ceil(FOLDED_ENTRIES * splitting.FOLDS / problem.totals.nnz))
+    return min(MOST_FOLDS, math.ceil(FOLDED_ENTRIES * holdout_split.FOLDS / problem.totals.nnz))
 
 
 class _Method(NamedTuple):
@@ -228,7 +228,7 @@ class _Method(NamedTuple):
     holds_zeros: bool
 
     def listed(self, block: Block) -> Block:
-        return splitting.with_observed_zeros(block) if self.holds_zeros else block
+        return holdout_split.with_observed_zeros(block) if self.holds_zeros else block
 
 
 def _method(problem: Problem, block: Block, counts_rows: bool) -> _Method:

@@ -7,8 +7,8 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.prediction.estimate import Estimate, chosen_noise, scatter
-from elastic_cp.model.prediction.smoothing import blended, is_sparse, smoothed_mix
-from elastic_cp.model.prediction.splitting import Fit, Held, without
+from elastic_cp.model.prediction.holdout_split import Fit, Held, without
+from elastic_cp.model.prediction.smoothed_model import blended, is_sparse, smoothed_mix
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.exposure import shares_of_columns
 from elastic_cp.model.training.masked_samples import shared_lifts

@@ -25,7 +25,9 @@ def objective(problem: Problem, loss: float, sums: Sequence[Array], squares: Seq
 
 
 def is_clearly_short(problem: Problem, baseline: Baseline, score: Score, reached: float) -> bool:
-    """Whether a plain model beats the objective `reached` by so much that a rest there is no convergence."""
+    """Whether a plain model beats the objective `reached` by so much that a stationary point there is no
+    convergence.
+    """
     if problem.fixed:
         return False  # The plain model may be out of its reach.
     if not problem.settings.ridge:

@@ -16,14 +16,17 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.kernel import Inner, Kernel
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers import ill_conditioning
 from elastic_cp.model.solvers.chunks import slices_holding
-from elastic_cp.model.training.scoring import poisson_null_losses
+from elastic_cp.model.training.block_loss import poisson_null_losses
 from elastic_cp.model.training.slice_rows import INNER, slice_totals
 
-FAINT_STEPS = 4
+ILL_CONDITIONED_STEPS = 4
 ROUNDED = 1e-5
-"""A column that lacks less of its sum has lost no label. Its rounding may exceed a faint table's gain."""
+"""A column that lacks less of its sum has lost no label.
+
+Its rounding may exceed an ill-conditioned table's gain.
+"""
 THOROUGH = Inner(3000, 1e-6)
 PROBED = 1 << 15
 """The entries of the leading slices."""
@@ -38,7 +41,7 @@ class Division(NamedTuple):
     block: Block
     margins: list[Array]
     shared: list[Array]
-    is_faint: bool
+    is_ill_conditioned: bool
 
     @staticmethod
     def of(problem: Problem, block: Block, margins: list[Array], shared: list[Array]) -> "Division":
@@ -46,15 +49,19 @@ class Division(NamedTuple):
         gone = [1 - each.sum(axis=0) for each in shared]
         shared = [np.vstack([each, part * (part > ROUNDED)]) for each, part in zip(shared, gone, strict=True)]
         return Division(
-            problem, block, margins, shared, not block.mask and faint.is_faint(block, _nulls(margins))
+            problem,
+            block,
+            margins,
+            shared,
+            not block.mask and ill_conditioning.is_ill_conditioned(block, _nulls(margins)),
         )
 
     def quick(self) -> tuple[Array, float]:
         """Each slice's counts in the patterns, and their gain over the null model."""
         block, margins, unit, totals = self.block, self.margins, self._unit, slice_totals(self.block)
         own, losses = self._fitted(block, INNER)
-        if self.is_faint:
-            null = faint.refitted(block, unit, totals[:, None] / unit, _nulls(margins), 0)[1].sum()
+        if self.is_ill_conditioned:
+            null = ill_conditioning.refitted(block, unit, totals[:, None] / unit, _nulls(margins), 0)[1].sum()
         else:
             all_margins = [*margins[: block.slice_mode], totals, *margins[block.slice_mode :]]
             null = poisson_null_losses(block, all_margins, len(own), margins[0].sum(), unit).sum()
@@ -95,8 +102,10 @@ class Division(NamedTuple):
     def _fitted(self, block: Block, inner: Inner) -> tuple[Array, Array]:
         unit, shared, rank = self._unit, self.shared, self.shared[0].shape[1]
         own: Array = np.repeat(slice_totals(block)[:, None] / rank, rank, 1).astype(np.float32)
-        if self.is_faint:
-            rows, losses = faint.refitted(block, unit, own / np.float64(unit), shared, FAINT_STEPS)
+        if self.is_ill_conditioned:
+            rows, losses = ill_conditioning.refitted(
+                block, unit, own / np.float64(unit), shared, ILL_CONDITIONED_STEPS
+            )
             return rows * np.float64(unit), losses
         sizes = tuple(size + (mode != block.slice_mode) for mode, size in enumerate(block.sizes))
         kernel = Kernel(replace(block, sizes=sizes), rank, unit, threads=self.problem.threads)
@@ -104,7 +113,7 @@ class Division(NamedTuple):
         kernel.set_shared(shared)
         kernel.expose_slices_to(shared)
         kernel.set_inner(inner)
-        return own, kernel.gauge(len(own))
+        return own, kernel.progress_estimate(len(own))
 
 
 def _shaken(block: Block, worth: float) -> Block:

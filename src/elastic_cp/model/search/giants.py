@@ -12,7 +12,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers.drowning import LEAST_GAP, PEELED, hubs_of, null_deviances
+from elastic_cp.model.solvers.dominance import LEAST_GAP, PEELED, hubs_of, null_deviances
 from elastic_cp.model.training.slice_rows import selected
 
 DROWNING, GIANTS = 12, 2

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.annealing import AnnealingSearcher
+from elastic_cp.model.search.annealed_trial import AnnealingSearcher
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
-from elastic_cp.model.solvers.drowning import Hub, beside, hubs_that_hide
+from elastic_cp.model.solvers.dominance import Hub, beside, hubs_that_hide
 from elastic_cp.model.training.slice_rows import selected
 
 

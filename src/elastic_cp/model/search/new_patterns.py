@@ -142,7 +142,7 @@ class _Divider:
     def loss(self, division: _Division) -> float:
         self._kernel.set_shared(division.rows)
         self._kernel.expose_slices_to(division.rows)
-        return float(self._kernel.gauge(self._slices).sum())
+        return float(self._kernel.progress_estimate(self._slices).sum())
 
     def with_one_more(self, start: _Division) -> _Division | None:
         """Begins at the labels that have too much in all patterns together, and failing that, in any."""

@@ -176,7 +176,7 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     loss, totals = loss_of(problem), problem.totals
     random = np.random.default_rng([cut.seed, _layer(problem, cut.block, problem.slice_mode)])
     mean, usual = totals.nnz / problem.shape[problem.slice_mode], margins * (totals.nnz / totals.absolute)
-    # Pieces are as noisy as single events, which would drown the faint patterns of a dense table.
+    # Pieces are as noisy as single events, which would drown the ill-conditioned patterns of a dense table.
     may_cut = loss.nonnegative and not cut.whole and 2 * totals.nnz < math.prod(problem.shape)
     heavy = (usual > HEAVY * mean) & may_cut
     if cut.part >= 1 and not heavy.any():

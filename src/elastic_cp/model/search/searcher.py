@@ -10,16 +10,16 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.alternating import AlternatingSearcher
-from elastic_cp.model.search.annealing import AnnealingSearcher
+from elastic_cp.model.search.als_trial import AlternatingSearcher
+from elastic_cp.model.search.annealed_trial import AnnealingSearcher
 from elastic_cp.model.search.hubs import AroundHubs, hubs_in
 from elastic_cp.model.search.likeness import twins
 from elastic_cp.model.search.newcomers import has_newcomers
-from elastic_cp.model.search.overgrowing import OvergrowingSearcher
-from elastic_cp.model.search.restarting import RestartingSearcher
+from elastic_cp.model.search.overgrown_trial import OvergrowingSearcher
+from elastic_cp.model.search.restart_trial import RestartingSearcher
 from elastic_cp.model.search.samples import Sample, searches_as_poisson
 from elastic_cp.model.search.tournament import DECLINED, RENAMING_GAIN, Trial
-from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers import ill_conditioning
 from elastic_cp.model.training import masked_samples
 from elastic_cp.model.training.center import around
 
@@ -78,13 +78,15 @@ def _for_loss(problem: Problem, training: Sample, validation: Sample, margins: l
 
 
 def _for_positive(problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> Searcher:
-    """Unless its patterns are faint, every search that was tried led such a loss to a worse fit than none."""
+    """Unless its patterns are ill-conditioned, every search that was tried led such a loss to a worse fit
+    than none.
+    """
     unit, shares = (
         problem.totals.absolute / problem.totals.nnz,
         [(each / each.sum())[:, None] for each in margins],
     )
     own, common = training.weighed(unit=unit), validation.weighed(unit=unit)
-    if not faint.is_faint(common, shares):
+    if not ill_conditioning.is_ill_conditioned(common, shares):
         return _Declining(problem.settings.rank, shares)
     searcher = AlternatingSearcher(problem, own, common, margins)
     return _MakingRoom(searcher, margins, nonnegative=True) if problem.warm else searcher

@@ -5,10 +5,10 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import FreeLoss, Huber, NegativeBinomial, NonnegativeLoss, PoissonLog, loss_named
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers import faint
-from elastic_cp.model.solvers.faint_steps import FaintSteps
+from elastic_cp.model.solvers import ill_conditioning
 from elastic_cp.model.solvers.giant_rows import giants_of
 from elastic_cp.model.solvers.given import GivenCellSteps
+from elastic_cp.model.solvers.ill_conditioned_steps import IllConditionedSteps
 from elastic_cp.model.solvers.large_odds import LARGE_ODDS, LargeOddsSteps
 from elastic_cp.model.solvers.log_link import LogLinkSteps
 from elastic_cp.model.solvers.multiplicative import MultiplicativeSteps
@@ -22,11 +22,11 @@ UNAIDED_DRAWS = 8
 """Without a closed form to lean on, thorough steps draw so many times as often again."""
 
 
-def _is_faint(problem: Problem, block: Block, margins: list[Array]) -> bool:
+def _is_ill_conditioned(problem: Problem, block: Block, margins: list[Array]) -> bool:
     if block.mask or block.only_given or not (len(block.values) and lists_its_cells(block, problem.blocks)):
         return False
     shares = [(each / each.sum())[:, None] for mode, each in enumerate(margins) if mode != block.slice_mode]
-    return faint.is_faint(block, shares)
+    return ill_conditioning.is_ill_conditioned(block, shares)
 
 
 def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) -> Steps:
@@ -43,8 +43,8 @@ def steps_for(problem: Problem, index: int, block: Block, margins: list[Array]) 
             else 0
         )
         kind = LargeOddsSteps if odds > LARGE_ODDS else MultiplicativeSteps
-        if not loss.binary and _is_faint(problem, block, margins):
-            kind = FaintSteps
+        if not loss.binary and _is_ill_conditioned(problem, block, margins):
+            kind = IllConditionedSteps
         giants = giants_of(block, margins[block.slice_mode])
         steps = kind(loss, *common, replicated=not private, thinning=thinning(problem), giants=giants)
         if problem.thorough and loss.near_zero is None:

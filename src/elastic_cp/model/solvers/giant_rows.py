@@ -12,10 +12,10 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import NonnegativeLoss
-from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers import ill_conditioning
 from elastic_cp.model.solvers.cells import products_at
 from elastic_cp.model.solvers.chunks import Chunk, other_sizes
-from elastic_cp.model.solvers.drowning import hubs_among, rest_beside_hubs
+from elastic_cp.model.solvers.dominance import hubs_among, rest_beside_hubs
 from elastic_cp.model.solvers.steps import are_listed
 
 LEAST_RATIO = 1000
@@ -66,7 +66,10 @@ def stepped(
         gradient += (weights * loss.derivative(x, m)) @ products
         curvatures = weights * np.maximum(loss.rise(m), loss.fall(x, m)) / (m * loss.damping)
         hessian += (products.T * curvatures) @ products
-    move, before = faint.stepped(hessian, row[None].astype(np.float64), -gradient[None])[0] - row, cost(row)
+    move, before = (
+        ill_conditioning.stepped(hessian, row[None].astype(np.float64), -gradient[None])[0] - row,
+        cost(row),
+    )
     return next((moved for length in LENGTHS if cost(moved := row + length * move) < before), row)
 
 

@@ -46,7 +46,7 @@ Were they seldom drawn, every step between would raise them further."""
 MOST_CAUTIOUS_POOLS = 8
 """When the loss has risen, the least pool grows up to so many times, since shorter steps leave its noise."""
 THOROUGH_POOLS = 8
-"""Those that confirm a rest are so many times the usual."""
+"""Those that confirm convergence are so many times the usual."""
 MOST_POOL_NUMBERS = 1 << 21
 """Bounds draws times rank."""
 ITERATIONS = 3

@@ -18,9 +18,11 @@ LISTED_TENSOR_CELLS = 1 << 17
 POOLED_PER_LISTED, POOLED_SLICE_CELLS = 64, 1 << 15
 """A log link visits so many times as many cells, by matrix products, if its slices are at most this large."""
 LEAST_DRAWS = 1 << 14
-"""In a pass over the whole tensor. A small one can afford them, and would not come to rest with fewer."""
+"""In a pass over the whole tensor. A small one can afford them, and would not converge with fewer."""
 THOROUGH = 32
-"""Steps that confirm a rest list a tensor so many times as large, or else make so many times those draws."""
+"""Steps that confirm convergence list a tensor so many times as large, or else make so many times those
+draws.
+"""
 THOROUGH_POOLED_CELLS, THOROUGH_SLICE_CELLS = 1 << 25, 1 << 16
 """What a log link then visits by matrix products."""
 JOINT_PACE = 1.2
@@ -47,7 +49,9 @@ class Steps:
     exact = False
     """Whether it takes whole passes with no bias and little noise, so that its step need never shrink."""
     knows_losses = False
-    """Whether a refit tells the slices' losses in passing, so that a gauge needs no cells of its own."""
+    """Whether a refit tells the slices' losses in passing, so that a progress estimate needs no cells of its
+    own.
+    """
     momentum = 0.8
     """The largest part of the center's last move by which a period starts ahead of it."""
     fine_step = 0.0
@@ -145,7 +149,7 @@ class Steps:
         """How components trade off in the slice mode and each other mode: (rank, rank), or no rows.
 
         At the optimum only the sum of the blocks' gradients vanishes. So a block's move, times this and its
-        weights, must give its gradient back, or the merged steps would come to rest somewhere else.
+        weights, must give its gradient back, or the merged steps would converge somewhere else.
         """
         return [np.zeros((0, rows.shape[1]))] * (1 + len(others))
 

@@ -11,8 +11,8 @@ from elastic_cp.model.kernel import mixed
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers import units
-from elastic_cp.model.training import first_rows, merging
-from elastic_cp.model.training.assigning import fixed_rows
+from elastic_cp.model.training import first_rows, merge_rule
+from elastic_cp.model.training.assign_replica import fixed_rows
 
 WARM_SMOOTHING = 1e-4
 """This much of the margins is mixed into a warm start, since EM cannot raise an entry from zero."""
@@ -84,8 +84,8 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     if by_counts:
         return _merge_counts(problem, rule, mode, center, combine(problem, rule, proposals)[0].rows)
     if loss_of(problem).nonnegative:
-        return merging.merge_by_entry(center, proposals, rule.rate)
-    return merging.merge_by_curvature(center, proposals, rule.rate)
+        return merge_rule.merge_by_entry(center, proposals, rule.rate)
+    return merge_rule.merge_by_curvature(center, proposals, rule.rate)
 
 
 def combine(problem: Problem, rule: Rule, proposals: Sequence[Proposal]) -> list[Proposal]:
@@ -93,7 +93,7 @@ def combine(problem: Problem, rule: Rule, proposals: Sequence[Proposal]) -> list
     if len(proposals) == 1:
         return list(proposals)
     if not (loss := loss_of(problem)).by_counts:
-        return merging.combined(proposals, loss.nonnegative)
+        return merge_rule.combined(proposals, loss.nonnegative)
     rows = proposals[0].rows + proposals[1].rows
     for proposal in proposals[2:]:
         rows += proposal.rows

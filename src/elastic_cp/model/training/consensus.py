@@ -2,7 +2,7 @@
 
 There each block's gradient stays large, and only their sum vanishes. So a step that is shortened, or solved
 with the block's own Hessian, is a bias. Each block therefore adds a tilt to its gradient, which grows for as
-long as its proposals differ from the center. The tilts add up to zero, and at rest they cancel each block's
+long as its proposals differ from the center. The tilts add up to zero, and converged they cancel each block's
 own gradient. They are the multipliers of consensus ADMM (Boyd and others, 2011, section 7).
 """
 

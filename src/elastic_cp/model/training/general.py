@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
+from elastic_cp.model.exchange import Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging.paged import mapped, pieces_of
 from elastic_cp.model.problem import Problem
@@ -18,12 +18,12 @@ from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.chunks import Chunker, other_sizes
 from elastic_cp.model.solvers.steps import LEAST_STEP
 from elastic_cp.model.solvers.units import scaled, unit_of, values_unit
-from elastic_cp.model.training import scoring, turns
+from elastic_cp.model.training import block_loss, turns
 from elastic_cp.model.training.budget import Budget
 from elastic_cp.model.training.consensus import Consensus
-from elastic_cp.model.training.gauging import Gauger
-from elastic_cp.model.training.merging import center_rate, pack_share
+from elastic_cp.model.training.merge_rule import center_rate, pack_share
 from elastic_cp.model.training.momentum import Momentum
+from elastic_cp.model.training.progress_estimator import ProgressEstimator
 
 ENTRIES_PER_ROW = 40
 """A full local step rests on at least this many entries for each row that it moves."""
@@ -61,7 +61,7 @@ class GeneralReplica:
     def _start_steps(self, problem: Problem) -> None:
         """Forgets all that earlier periods have left."""
         self._problem, index, block, margins = problem, self._index, self._block, self._margins
-        vars(self).pop("_gauger", None)
+        vars(self).pop("_progress_estimator", None)
         self._scales: list[float] = []
         """What each of `_modes` is divided by. Their product is the unit."""
         self._steps = steps_for(problem, index, block, margins)
@@ -97,7 +97,7 @@ class GeneralReplica:
 
     def score(self, factors: list[Array]) -> Score:
         with turns.taken(turns.SCORES):
-            return scoring.score(self._loss, self._block, self._all_cells, factors)
+            return block_loss.score(self._loss, self._block, self._all_cells, factors)
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
@@ -121,8 +121,8 @@ class GeneralReplica:
         plan = replace(plan, step=plan.caution * (1.0 if is_full else max(plan.step, least_step)))
         budget = Budget(self._problem.settings, plan, entries, self._default_batch(plan, entries), stopped)
         proposals: list[Proposal | None] = [None] * len(factors)
-        gauge, finite = Gauge(0.0, 0.0) if plan.gauge else None, True
-        self._is_gauging = self._gauges_in_passing(plan)
+        progress_estimate, finite = ProgressEstimate(0.0, 0.0) if plan.progress_estimate else None, True
+        self._is_gauging = self._progress_estimates_in_passing(plan)
         self._steps.adapt(plan.caution < self._last_caution, plan.caution)
         self._last_step, self._last_caution = plan.step, plan.caution
         if all(self._block.sizes):
@@ -132,15 +132,15 @@ class GeneralReplica:
                     center = self._working_copy(factors)
                     if self._consensus:
                         self._steps.tilts = self._consensus.tilts(center)
-                    if plan.gauge and not self._is_gauging:
-                        gauge = self._gauger.gauge(center, plan.step)
+                    if plan.progress_estimate and not self._is_gauging:
+                        progress_estimate = self._progress_estimator.progress_estimate(center, plan.step)
                     moved = (
                         self._refit(plan, center, budget, stopped)
                         if plan.refit
                         else self._period(plan, center, budget, stopped)
                     )
                     if self._is_gauging:
-                        gauge = self._gauger.of_noted(moved[0], self._steps.others)
+                        progress_estimate = self._progress_estimator.of_noted(moved[0], self._steps.others)
                     proposals = self._proposals(plan, moved, center)
                 except (np.linalg.LinAlgError, FloatingPointError):
                     finite = False
@@ -163,13 +163,16 @@ class GeneralReplica:
             stride=min(budget.passes, 1) * plan.caution,
             precise=precise,
             finite=finite,
-            gauge=gauge,
+            progress_estimate=progress_estimate,
         )
 
-    def _gauges_in_passing(self, plan: Plan) -> bool:
-        """A period of one whole pass refits every slice anyway. The gauge is then of where it starts."""
+    def _progress_estimates_in_passing(self, plan: Plan) -> bool:
+        """A period of one whole pass refits every slice anyway.
+
+        The progress estimate is then of where it starts.
+        """
         is_one_pass = self._steps.exact and plan.passes == 1 and not plan.refit
-        return plan.gauge and is_one_pass and self._private
+        return plan.progress_estimate and is_one_pass and self._private
 
     def _least_step(self) -> float:
         """Small batches of `sync` need an average over most of a pass."""
@@ -317,7 +320,7 @@ class GeneralReplica:
                 rows[run] = refit(chunk, rows[run].copy(), plan.step)
                 steps.add(chunk, rows[run])
                 if self._is_gauging:
-                    self._gauger.note(chunk, rows[run])
+                    self._progress_estimator.note(chunk, rows[run])
             else:
                 # A row that other blocks share must not follow this one alone, so it takes a single step
                 # from the center, and the other modes see it unmoved.
@@ -327,11 +330,13 @@ class GeneralReplica:
                 steps.add(chunk, moved if self._consensus else start[run])
             budget.spend(len(chunk.x))
             visited += run.stop - run.start
-            if stopped() and (not self._is_gauging or self._gauger.has_seen_all):
+            if stopped() and (not self._is_gauging or self._progress_estimator.has_seen_all):
                 break
         self._next_slice = (self._next_slice + visited) % len(rows)
         return visited / len(rows)
 
     @functools.cached_property
-    def _gauger(self) -> Gauger:
-        return Gauger(self._problem, self._index, self._block, self._margins, self._steps, self._chunker)
+    def _progress_estimator(self) -> ProgressEstimator:
+        return ProgressEstimator(
+            self._problem, self._index, self._block, self._margins, self._steps, self._chunker
+        )

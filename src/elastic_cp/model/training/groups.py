@@ -1,4 +1,5 @@
-"""The groups of slices that a gauge reports on, because "converged" also holds for any 512th of them.
+"""The groups of slices that a progress estimate reports on, because "converged" also holds for any 512th of
+them.
 
 The whole loss cannot stand in for them. Near an optimum it changes with the square of the shared rows' error,
 and a group's loss with the error itself. And of quiet slices, the model may explain a millionth of what it
@@ -14,10 +15,10 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import samples_zeros
 
-GAUGED_PART, MOST_GAUGED = 1 / 16, 1 << 26
-LEAST_GAUGED = {False: 1 << 20, True: 1 << 22}
+ESTIMATED_PART, MOST_ESTIMATED = 1 / 16, 1 << 26
+LEAST_ESTIMATED = {False: 1 << 20, True: 1 << 22}
 """Nonzeros over all blocks, by whether the loss is signed, where one slice may sway a group."""
-FAINTEST = {False: 1e-4, True: 1e-9}
+WEAKEST = {False: 1e-4, True: 1e-9}
 """The least gain that is told from none, as a part of a slice's size, by whether the loss is signed. The
 others change in proportion to the rounding of float32 rows, and a hundredth of this is ten times that."""
 ROUNDED = 1e-10
@@ -27,29 +28,29 @@ GROUPS = (32, 512)
 REPORTED_GROUPS = 1 << 14
 """By all blocks together, so that a large cluster's reports stay small."""
 LEAST_NOISY_SLICES = 256
-"""In a group. Where steps sample their zeros, fewer would never seem to be at rest."""
+"""In a group. Where steps sample their zeros, fewer would never seem to have converged."""
 FEW_SLICES = 1 << 14
 """With no more, sampled zeros can leave a quarter to gain on a 512th (journal/confirming-a-rest.md)."""
 
 
-def gauged_part(problem: Problem) -> float:
-    least, entries = LEAST_GAUGED[loss_of(problem).signed], problem.totals.nnz
-    return min(1.0, max(GAUGED_PART, least / entries), MOST_GAUGED / entries)
+def estimated_part(problem: Problem) -> float:
+    least, entries = LEAST_ESTIMATED[loss_of(problem).signed], problem.totals.nnz
+    return min(1.0, max(ESTIMATED_PART, least / entries), MOST_ESTIMATED / entries)
 
 
 def noisy_groups(problem: Problem) -> int:
-    """So many come to rest whatever the noise."""
-    return max(1, int(gauged_part(problem) * problem.shape[problem.slice_mode]) // LEAST_NOISY_SLICES)
+    """So many converge whatever the noise."""
+    return max(1, int(estimated_part(problem) * problem.shape[problem.slice_mode]) // LEAST_NOISY_SLICES)
 
 
 def has_slight_noise(problem: Problem) -> bool:
-    """Whether the steps sample only a discount on a closed form, so that smaller groups mostly rest too."""
+    """Whether the steps sample only a discount on a closed form, so smaller groups mostly converge too."""
     loss = loss_of(problem)
     return samples_zeros(problem) and loss.nonnegative and loss.near_zero is not None
 
 
 def needs_confirming(problem: Problem) -> bool:
-    """Whether a rest that sampled steps reach must be confirmed by thorough ones."""
+    """Whether a stationary point that sampled steps reach must be confirmed by thorough ones."""
     is_small = problem.shape[problem.slice_mode] <= FEW_SLICES
     return is_small and samples_zeros(problem) and not (problem.settings.only_given or problem.assigning)
 
@@ -62,10 +63,10 @@ class Groups:
     """One block's terms, from its leading slices, which are a fair sample."""
 
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
-        mode, part = block.slice_mode, gauged_part(problem)
+        mode, part = block.slice_mode, estimated_part(problem)
         self.slices = math.ceil(part * block.sizes[mode])
         self._activity = margins[mode][: self.slices]
-        self._faintest = FAINTEST[loss_of(problem).signed]
+        self._weakest = WEAKEST[loss_of(problem).signed]
         self._parts = problem.blocks // problem.grid[mode]
         self._count = min(max(REPORTED_GROUPS // problem.blocks, GROUPS[0]), GROUPS[1])
         if not reports_every_group(problem):
@@ -78,7 +79,7 @@ class Groups:
 
     def raised(self, nulls: Array, sizes: Array) -> Array:
         """The slices' losses under the null model, and the faintest gain on top. `sizes` are in that unit."""
-        return np.asarray(nulls + self._faintest * (np.abs(nulls) + sizes))
+        return np.asarray(nulls + self._weakest * (np.abs(nulls) + sizes))
 
     def raised_exactly(self, nulls: Array, sizes: Array) -> Array:
         """The same for float64 losses that count from the saturated model. Rounded rows change such a loss

@@ -10,10 +10,10 @@ from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.null_model import full_margins
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.solvers import faint
+from elastic_cp.model.solvers import ill_conditioning
 from elastic_cp.model.solvers.chunks import slices_holding
 from elastic_cp.model.solvers.steps import are_listed
-from elastic_cp.model.training.filling import filled
+from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.slice_rows import slice_totals
 
 NEARLY_ALL = 0.95
@@ -40,8 +40,10 @@ def for_a_trial(problem: Problem, block: Block) -> Block:
 def way_for(problem: Problem, common: Block, margins: Sequence[Array]) -> Way:
     """By the sample that all searchers share. `margins` are the other modes', over the whole tensor."""
     if loss_of(problem).nonnegative and are_listed(problem.shape, problem.totals.nnz):
-        leading = run_of_slices(common, 0, slices_holding(common, 0, faint.CHUNK))
-        if faint.is_faint(as_searched(Way.FILLED, leading, margins), _null(leading, margins)[1]):
+        leading = run_of_slices(common, 0, slices_holding(common, 0, ill_conditioning.CHUNK))
+        if ill_conditioning.is_ill_conditioned(
+            as_searched(Way.FILLED, leading, margins), _null(leading, margins)[1]
+        ):
             return Way.FILLED
     return _usual_way(problem, common)
 

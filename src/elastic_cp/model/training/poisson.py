@@ -2,7 +2,7 @@
 
 The slice mode's rows hold counts, and every other mode's columns sum to 1 over the whole tensor. The center
 is the sum of the blocks' latest counts. A worker remembers its own, and proposes how they have changed. So a
-step may leave out any blocks, and the fit still comes to rest exactly where synchronous EM does (Neal and
+step may leave out any blocks, and the fit still converges exactly where synchronous EM does (Neal and
 Hinton, "A view of the EM algorithm that justifies incremental, sparse, and other variants", 1998).
 
 Under a mask, a block's counts include those that the model expects of what was not observed. So they still
@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.exchange import Gauge, Plan, Proposal, Report, Score
+from elastic_cp.model.exchange import Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.null_model import full_margins, full_total
@@ -25,8 +25,8 @@ from elastic_cp.model.paged_kernel import kernel_for
 from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.baseline import saturated_loss
-from elastic_cp.model.solvers import faint
-from elastic_cp.model.solvers.drowning import floor_lift, hubs_hide_patterns, is_drowned
+from elastic_cp.model.solvers import ill_conditioning
+from elastic_cp.model.solvers.dominance import floor_lift, hubs_hide_patterns, is_drowned
 from elastic_cp.model.solvers.exposure import (
     LEAST_PACE,
     bounded_filling,
@@ -35,20 +35,20 @@ from elastic_cp.model.solvers.exposure import (
 )
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
+from elastic_cp.model.training.block_loss import kernel_can_score, poisson_null_losses, poisson_score
 from elastic_cp.model.training.budget import Budget, has_long_passes
-from elastic_cp.model.training.estimating import WORTH, Anchor, has_a_fair_sample, sampled_part
-from elastic_cp.model.training.filling import filled
 from elastic_cp.model.training.groups import Groups
+from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
-from elastic_cp.model.training.scoring import kernel_can_score, poisson_null_losses, poisson_score
+from elastic_cp.model.training.pass_estimates import WORTH, Anchor, has_a_fair_sample, sampled_part
 from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes, misses_light_counts
 
 INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
 REPLICATED_INNER = Inner(1, floor=1e-3)
 """Solved to its own block's optimum, a row that blocks share would stall the fit."""
-FAINT_STEPS, FAINT_SLICES = 3, 1 << 14
-FAINT_FLOATS = 1 << 22
+ILL_CONDITIONED_STEPS, ILL_CONDITIONED_SLICES = 3, 1 << 14
+ILL_CONDITIONED_FLOATS = 1 << 22
 """In the systems that are solved between looks at the clock."""
 MEMORY = 0.25
 """The time constant of a replica's running average, in passes, at a step of 1."""
@@ -135,7 +135,7 @@ class PoissonReplica:
     ) -> tuple[list[Proposal | None], Report]:
         mode, starts = self._block.slice_mode, self._block.starts
         anchor = self._anchor if plan.estimated else None
-        # A share is the last slices, since the first are gauged and must not be known by heart.
+        # A share is the last slices, since the first are estimated and must not be known by heart.
         first_slice = self._first_of_the_last(self._sampled_part if anchor else plan.share)
         entries = int(starts[-1] - starts[first_slice])
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
@@ -151,22 +151,28 @@ class PoissonReplica:
         own, self._unproposed, self._scored = self._unproposed, None, None
         if own is None:
             own = center.own.copy() if self._private else self._replicated_counts(center)
-        gauge = self._gauge(center, own) if plan.gauge else None
+        progress_estimate = self._progress_estimate(center, own) if plan.progress_estimate else None
         is_late, self._turn = plan.turn > self._turn + 1, plan.turn
         if plan.look:
             self._unproposed, seen = own, int(starts[self._groups.slices])
             passes = seen / entries if seen else 1.0
             report = Report(
-                seconds=budget.seconds, entries=seen or entries, passes=passes, stride=0.0, gauge=gauge
+                seconds=budget.seconds,
+                entries=seen or entries,
+                passes=passes,
+                stride=0.0,
+                progress_estimate=progress_estimate,
             )
             return [None] * len(factors), report
         if plan.refit:
             self._refit(center, own, budget, plan.final, stopped)
-            self._solve_faint(center, own, budget)
-            if not (self._private or plan.final) and self._is_faint:
+            self._solve_ill_conditioned(center, own, budget)
+            if not (self._private or plan.final) and self._is_ill_conditioned:
                 # The mean of the blocks' own optima is near the tensor's, which EM then reaches.
                 own[:] = (
-                    self._refitted_exactly(center, center.own, FAINT_STEPS)[0] * self._unit * center.exposure
+                    self._refitted_exactly(center, center.own, ILL_CONDITIONED_STEPS)[0]
+                    * self._unit
+                    * center.exposure
                 )
             self._complete_replicated(center, own)
             finite = bool(np.isfinite(column_sums(own)).all())
@@ -178,7 +184,7 @@ class PoissonReplica:
                 stride=0.0,
                 drowned=drowned,
                 finite=finite,
-                gauge=gauge,
+                progress_estimate=progress_estimate,
             )
 
         moved = _distance(self._started, _sampled(center.shared), center.own_sums)
@@ -188,7 +194,7 @@ class PoissonReplica:
         if plan.share < 1:
             self._kernel.seek(first_slice)
         start = self._start(ahead)
-        self._solve_faint(start, own, budget)
+        self._solve_ill_conditioned(start, own, budget)
         anchors = plan.anchor and self._total > 0 and not self._is_below_float32
         anchors = anchors and has_a_fair_sample(self._problem, self._margins[mode])
         observed = self._observed(start, start.own, [mode, *self._shared_modes])
@@ -221,7 +227,7 @@ class PoissonReplica:
             stride=self.momentum.stride * weight * (WORTH if anchor else 1),
             precise=looseness <= PRECISE,
             finite=bool(np.isfinite(mass).all()),
-            gauge=gauge,
+            progress_estimate=progress_estimate,
             mass=mass,
             spread=_distance(self._started, _sampled(counts), center.own_sums),
             moved=moved,
@@ -329,26 +335,26 @@ class PoissonReplica:
             self._kernel.set_slices(start.own, start.exposure, own)
             self._kernel.set_inner(REPLICATED_INNER._replace(floor=REPLICATED_INNER.floor * self._lift))
 
-    def _gauge(self, center: Start, own: Array) -> Gauge:
+    def _progress_estimate(self, center: Start, own: Array) -> ProgressEstimate:
         slices = self._groups.slices
         if not self._total:
             seen = center.own[:slices] * self._slices_observed(center)[:slices]
-            return Gauge(float(seen.sum(axis=0) @ center.exposure) / self._unit, 0.0)
+            return ProgressEstimate(float(seen.sum(axis=0) @ center.exposure) / self._unit, 0.0)
         rows = own if self._private else center.own
-        if not self._is_faint:
+        if not self._is_ill_conditioned:
             # Private rows were fitted to other shared rows, which would hide the center's progress.
             self._load_slices(center, own if self._private else None, REFIT_INNER)
             self._kernel.set_shared(center.shared)
             self._kernel.expose_slices_to(center.shared)
             if not self._private:
                 self._kernel.set_inner(Inner(0), self._own_ridge)
-            losses = self._kernel.gauge(slices)
+            losses = self._kernel.progress_estimate(slices)
         if self._is_below_float32:
             _, losses = self._refitted_exactly(
-                center, rows[:slices], FAINT_STEPS * self._private * self._is_faint
+                center, rows[:slices], ILL_CONDITIONED_STEPS * self._private * self._is_ill_conditioned
             )
         groups = self._groups.sums(self._nulls - losses, rows)
-        return Gauge(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
+        return ProgressEstimate(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
 
     def _is_drowned(self, factors: list[Array]) -> bool:
         if self._settings.rank == 1 or not self._total:
@@ -366,27 +372,27 @@ class PoissonReplica:
         return poisson_null_losses(self._block, self._margins, self._groups.slices, total, self._unit)
 
     @functools.cached_property
-    def _is_faint(self) -> bool:
+    def _is_ill_conditioned(self) -> bool:
         """Whether most slices are too near the null model for the kernel, and not just giants or hubs."""
         return (
             self._is_below_float32
-            and faint.most_are_faint(self._block, self._unit, self._rough_nulls)
+            and ill_conditioning.most_are_ill_conditioned(self._block, self._unit, self._rough_nulls)
             and not hubs_hide_patterns(self._block, self._margins, self._problem.totals.absolute)
         )
 
     @property
     def _is_below_float32(self) -> bool:
-        """Whether the gauged slices differ too little from the null model for the kernel."""
+        """Whether the estimated slices differ too little from the null model for the kernel."""
         can_fill = not self._block.mask or lists_its_cells(self._block, self._problem.blocks)
-        return self._contrast < faint.FAINT and can_fill
+        return self._contrast < ill_conditioning.ILL_CONDITIONED and can_fill
 
     @functools.cached_property
     def _contrast(self) -> float:
-        """The null model's deviance for each count of the gauged slices."""
-        gauged = run_of_slices(self._block, 0, self._groups.slices)
-        if not (total := float(gauged.values.sum(dtype=np.float64))):
+        """The null model's deviance for each count of the estimated slices."""
+        estimated = run_of_slices(self._block, 0, self._groups.slices)
+        if not (total := float(estimated.values.sum(dtype=np.float64))):
             return math.inf
-        saturated = saturated_loss(loss_of(self._problem), gauged) + total * math.log(self._unit)
+        saturated = saturated_loss(loss_of(self._problem), estimated) + total * math.log(self._unit)
         return float(self._rough_nulls.sum() * self._unit - saturated) / total
 
     @functools.cached_property
@@ -412,18 +418,20 @@ class PoissonReplica:
     ) -> tuple[Array, Array]:
         run = run_of_slices(self._block, first, first + len(rows))
         if not self._block.mask:
-            return faint.refitted(run, self._unit, rows, shared, steps, ridge)
+            return ill_conditioning.refitted(run, self._unit, rows, shared, steps, ridge)
         for step in [1] * steps + [0]:
             whole = filled(run, rows, shared, self._unit)
-            rows, losses = faint.refitted(whole, self._unit, rows, shared, step, ridge)
+            rows, losses = ill_conditioning.refitted(whole, self._unit, rows, shared, step, ridge)
         return rows, losses
 
-    def _solve_faint(self, start: Start, own: Array, budget: Budget) -> None:
+    def _solve_ill_conditioned(self, start: Start, own: Array, budget: Budget) -> None:
         """At a high rank this is far longer than a pass. Out of time, the rest keep their rows of EM."""
-        if self._private and self._is_faint:
-            count = min(FAINT_SLICES, FAINT_FLOATS // self._settings.rank**2)
+        if self._private and self._is_ill_conditioned:
+            count = min(ILL_CONDITIONED_SLICES, ILL_CONDITIONED_FLOATS // self._settings.rank**2)
             for first in range(0, len(own), count):
-                rows, _ = self._refitted_exactly(start, own[first : first + count], FAINT_STEPS, first)
+                rows, _ = self._refitted_exactly(
+                    start, own[first : first + count], ILL_CONDITIONED_STEPS, first
+                )
                 own[first : first + count] = rows * np.float64(self._unit)
                 if budget.is_overdue:
                     return
@@ -468,7 +476,7 @@ class PoissonReplica:
             and has_long_passes(self._problem)
             and len(self._shared_modes) <= MOST_UNSCALED_MODES
             and kernel_can_score(self._problem, self._block)
-            and not self._is_faint
+            and not self._is_ill_conditioned
         )
 
     def _expose_private(self, observed: Array) -> None:

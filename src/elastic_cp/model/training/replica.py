@@ -7,7 +7,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.training.assigning import AssigningReplica
+from elastic_cp.model.training.assign_replica import AssigningReplica
 from elastic_cp.model.training.general import GeneralReplica
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.model.training.poisson import PoissonReplica
@@ -45,6 +45,6 @@ def refit_private(
     problem: Problem, replica: Replica, factors: list[Array], stopped: Callable[[], bool]
 ) -> Array:
     """A block's private slices fitted to the shared rows, from wherever they stand."""
-    proposals, _ = replica.train(Plan(refit=True, gauge=False), factors, stopped)
+    proposals, _ = replica.train(Plan(refit=True, progress_estimate=False), factors, stopped)
     proposal = proposals[problem.slice_mode]
     return proposal.rows if proposal else factors[problem.slice_mode]

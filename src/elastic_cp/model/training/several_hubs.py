@@ -9,7 +9,7 @@ from elastic_cp.model.kernel import column_sums
 from elastic_cp.model.paging.paged import pieces_of
 from elastic_cp.model.solvers.arithmetic import all_but_each
 from elastic_cp.model.solvers.chunks import slices_holding
-from elastic_cp.model.solvers.drowning import (
+from elastic_cp.model.solvers.dominance import (
     LEAST_GAP,
     LEAST_REST,
     MOST_HUBS,
@@ -20,8 +20,8 @@ from elastic_cp.model.solvers.drowning import (
     rest_beside,
     rest_beside_hubs,
 )
-from elastic_cp.model.solvers.faint import TINY
-from elastic_cp.model.training.scoring import predictions
+from elastic_cp.model.solvers.ill_conditioning import TINY
+from elastic_cp.model.training.block_loss import predictions
 from elastic_cp.model.training.slice_rows import margins_of, selected
 
 LEAST_STEP = 200

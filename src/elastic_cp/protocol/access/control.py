@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp import submissions
 from elastic_cp.errors import ElasticError, InputError, Stalled
-from elastic_cp.protocol.access.uploading import Uploader
+from elastic_cp.protocol.access.uploader import Uploader
 from elastic_cp.protocol.core import bounds, distance, label_files, placement
 from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.peers import ask
@@ -37,7 +37,7 @@ from elastic_cp.protocol.core.records import (
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Explain, OnStall, Registry, encode
 from elastic_cp.protocol.core.tasks import abandon, every, first, first_found, now
 from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
-from elastic_cp.protocol.nodes.crowding import Excuses, fair_timeout
+from elastic_cp.protocol.nodes.busy_cores import Excuses, fair_timeout
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.twins import are_twins
 from elastic_cp.tensor.factor_files import EarlierRows

@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.dataset_states import DatasetState, Pending, state
 from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, checked_name
 from elastic_cp.protocol.core.tasks import both, now
 from elastic_cp.protocol.jobs.messages import GetOverview
-from elastic_cp.protocol.storage.counting import counted
+from elastic_cp.protocol.storage.copy_counts import counted
 from elastic_cp.protocol.storage.inventory import Inventory
 
 READERS_BEGIN_WITHIN_S, LOOK_EVERY_S = 60.0, 0.1

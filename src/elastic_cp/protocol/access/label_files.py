@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.fetching import fetch
+from elastic_cp.protocol.access.file_download import fetch
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import distance, label_files
 from elastic_cp.protocol.core.label_files import JobLists

@@ -8,7 +8,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.rendering import Column, Render
+from elastic_cp.protocol.access.shard_renderer import Column, Render
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Layout, Norms
 from elastic_cp.protocol.core.stored import Folder

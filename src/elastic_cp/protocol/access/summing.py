@@ -17,7 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.errors import ElasticError, InputError
-from elastic_cp.protocol.access import finding
+from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.keys import DropKeys, KeysOfSums, ScatterKeys, call_once
 from elastic_cp.protocol.access.windows import FoundWindow, find_window
@@ -39,15 +39,15 @@ from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.protocol.windows.local import local_codes
 from elastic_cp.tensor import margins
 from elastic_cp.tensor.days.calendar import day_of
-from elastic_cp.tensor.input.reading import merge_schemas
+from elastic_cp.tensor.input.batch_reader import merge_schemas
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.repeats import superseded, verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import InputOptions, Schema, Seen
+from elastic_cp.tensor.stored.file_reader import NO_ROWS
 from elastic_cp.tensor.stored.precedence import options_of_result
-from elastic_cp.tensor.stored.reading import NO_ROWS
 from elastic_cp.tensor.stored.window import Question
 
 BRANCHES = 8
@@ -107,7 +107,7 @@ async def sum_on_nodes(
             return await on_loan(
                 window.inputs.sources, partial(_sum_window, control, window, by, clock, loss)
             )
-        listed = finding.whole_input(control, patterns, nodes, faulty)
+        listed = input_discovery.whole_input(control, patterns, nodes, faulty)
         sources, claimed = await first(listed, until_one_is_lost([node.address for node in alive]))
         sources = sorted(sources, key=lambda source: source.file.path)
         return await on_loan(sources, partial(add_up, sources, claimed))

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from elastic_cp.errors import Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.fetching import INVENTORY_TIMEOUT_S
-from elastic_cp.protocol.core import label_files, packing
+from elastic_cp.protocol.access.file_download import INVENTORY_TIMEOUT_S
+from elastic_cp.protocol.core import label_files, stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile, awaiting_reopen
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Unreachable
@@ -31,7 +31,7 @@ from elastic_cp.protocol.windows.versions import existing, readable, tile_files,
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored.file_format import Span
-from elastic_cp.tensor.stored.reading import NO_ROWS
+from elastic_cp.tensor.stored.file_reader import NO_ROWS
 
 T = TypeVar("T")
 
@@ -95,7 +95,7 @@ async def until_whole(control: Control, record: DatasetRecord, timeout_s: float)
 
 
 async def read_whole(control: Control, file: Named, kind: type[T]) -> T:
-    return packing.unpack(await _read(control, file), kind)
+    return stored_format.unpack(await _read(control, file), kind)
 
 
 async def _read(control: Control, file: Named) -> Array:
@@ -128,11 +128,11 @@ class WindowReader:
         return (await self.whole(tiles.cancelled, Cancelled)).rows() if tiles.cancelled else NO_ROWS
 
     async def whole(self, file: Named, kind: type[T]) -> T:
-        return packing.unpack(await self.packed(file), kind)
+        return stored_format.unpack(await self.packed(file), kind)
 
     async def packed(self, file: Named) -> Array:
         request = Get(file.name, checksum := file.stored.checksum)
-        return await self._from_any(file, request, lambda data: packing.checksum(data) == checksum)
+        return await self._from_any(file, request, lambda data: stored_format.checksum(data) == checksum)
 
     async def _from_any(
         self, file: Named, request: Get | GetParts, is_sound: Callable[[Array], bool]

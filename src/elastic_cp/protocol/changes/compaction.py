@@ -8,7 +8,7 @@ import numpy as np
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.windows import extent
 from elastic_cp.tensor.stored.columns import week_of
-from elastic_cp.tensor.stored.rewriting import FILE_BYTES
+from elastic_cp.tensor.stored.range_rewrite import FILE_BYTES
 
 MERGED_RATIO = 8
 """A file is merged with the smaller ones of its week and range once they have an eighth of its rows."""

@@ -29,7 +29,7 @@ from elastic_cp.protocol.load.spellings import not_vouched_for
 from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labelling.pairs import Doubt, Probes, Search
-from elastic_cp.tensor.stored.rewriting import Plan
+from elastic_cp.tensor.stored.range_rewrite import Plan
 
 
 class ShowPrecision(Request[np.ndarray], OfRange, frozen=True):

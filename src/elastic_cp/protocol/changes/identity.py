@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import looking, ordering, trimming
+from elastic_cp.protocol.changes import changed_files, file_checks, file_order
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.paths import moved
 from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
@@ -53,14 +53,14 @@ async def of_files(
     declared = view.spec.change.moved if view.spec.change else ()
     listing = await compute(lambda: _Listing(dataset.name, notes.added, sources, declared))
     doubtful, packed = await compute(listing.to_hash)
-    digests = await looking.by_able_readers(view, doubtful, looking.digests)
-    unpacked = await looking.by_able_readers(view, packed, looking.unpacked_digests)
+    digests = await file_checks.by_able_readers(view, doubtful, file_checks.digests)
+    unpacked = await file_checks.by_able_readers(view, packed, file_checks.unpacked_digests)
     copies = await compute(lambda: listing.copies(digests, unpacked))
     own_files = await _files_of_their_own(view, dataset, listing, copies)
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
     await _refuse_changed(view, dataset, notes, changed, listing.named)
     trimmed = [own for own in changed.values() if codec_of(own.file.path)]
-    unpacked |= await looking.by_able_readers(view, trimmed, looking.unpacked_digests)
+    unpacked |= await file_checks.by_able_readers(view, trimmed, file_checks.unpacked_digests)
     if not options.key:
         await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
     return (
@@ -78,7 +78,7 @@ async def of_table(
     starts = [
         at for at, own in enumerate(added) if parts and own.file.fingerprint == parts[0].file.fingerprint
     ]
-    found = await looking.digests(view, parts if starts else ())
+    found = await file_checks.digests(view, parts if starts else ())
     for start in reversed(starts):
         stored, numbers = added[start : start + len(parts)], range(start, start + len(parts))
         if [own.digest for own in stored if own.is_table] != [found[own.file.path] for own in parts]:
@@ -101,7 +101,7 @@ def _may_revert(dataset: DatasetRecord, options: InputOptions) -> bool:
 
 def _require_a_word(dataset: DatasetRecord, options: InputOptions, fact: str) -> None:
     if not (dataset.reverts or options.allow_overlap):
-        raise ordering.question_of_reverts(fact)
+        raise file_order.question_of_reverts(fact)
 
 
 async def _files_of_their_own(
@@ -122,7 +122,9 @@ async def _files_of_their_own(
     unnamed = [
         (own.source, [listing.added[at] for at in own.numbers if not listing.is_in_place(at)]) for own in due
     ]
-    there = await looking.find(view, ((source, (own.path for own in firsts)) for source, firsts in unnamed))
+    there = await file_checks.find(
+        view, ((source, (own.path for own in firsts)) for source, firsts in unnamed)
+    )
     found = {(path, own.file.fingerprint) for path, own in there.items()}
     sent_again = [
         own
@@ -156,10 +158,10 @@ async def _only_trimmed(
 ) -> set[int]:
     if not (changed and notes.erased):
         return set()
-    return await looking.by_able_readers(
+    return await file_checks.by_able_readers(
         view,
         list(changed.values()),
-        lambda *_: trimming.with_their_rows(view, dataset, notes, changed, named),
+        lambda *_: changed_files.with_their_rows(view, dataset, notes, changed, named),
     )
 
 
@@ -246,7 +248,7 @@ class _Listing:
             first = self.added[copy.numbers[-1]]
             if copy.path not in self.new or not first.is_corrected:
                 return False
-            rivals = first.lost_to or ordering.winners(self.added, copy.numbers[-1], by_column=False)
+            rivals = first.lost_to or file_order.winners(self.added, copy.numbers[-1], by_column=False)
             later = [self.added[at] for at in rivals if copied_to.get(at, "") < copy.path]
             return any(by_add or own.is_table or own.place < copy.path for own in later)
 

@@ -26,10 +26,10 @@ from elastic_cp.tensor.input.columns.cells import missing_cells
 from elastic_cp.tensor.labelling.numerals import OF_MARKER, OF_THE_VALUE
 from elastic_cp.tensor.source import INSTANT, InputOptions, Numerals
 from elastic_cp.tensor.stored.columns import VALUE, VOID, as_values, columns_of, each, stored_form
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, Portion
 from elastic_cp.tensor.stored.keys import keys_of
 from elastic_cp.tensor.stored.marked_times import MarkedTimes, marked_instants
-from elastic_cp.tensor.stored.matching import compared_columns
-from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion
+from elastic_cp.tensor.stored.row_matcher import compared_columns
 
 
 class FindMarkers(Request[list[str]], OfRange, frozen=True):

@@ -16,8 +16,8 @@ from elastic_cp.protocol.epochs.view import Hindrance, View
 from elastic_cp.protocol.windows.versions import with_lists
 from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.source import InputOptions, Schema, Seen
-from elastic_cp.tensor.stored import precedence, unlisting
-from elastic_cp.tensor.stored.pruning import Pruner
+from elastic_cp.tensor.stored import filter_erasure, precedence
+from elastic_cp.tensor.stored.list_cleanup import Pruner
 
 
 class Kept(NamedTuple):
@@ -50,8 +50,8 @@ async def kept(
     def after() -> InputOptions:
         own = precedence.options_to_keep(spec.options, stored, columns) if spec.inputs else stored
         own = replace(own, dated_by=stored.dated_by or spec.options.dated_by)
-        own = replace(own, unlisted=unlisting.united(stored.unlisted, spec.options.unlisted))
-        own = unlisting.without(own, own.unlisted, dataset.salt)
+        own = replace(own, unlisted=filter_erasure.united(stored.unlisted, spec.options.unlisted))
+        own = filter_erasure.without(own, own.unlisted, dataset.salt)
         has_lists = own.unknown or own.where
         return Pruner(columns, own, erased, dataset.salt).pruned(own, before) if has_lists else own
 

@@ -15,8 +15,8 @@ from typing import NamedTuple
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.changes.struck import STEPS
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.changes.tombstones import STEPS
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.epochs.session import Session
@@ -25,7 +25,7 @@ from elastic_cp.tensor.stored import giants
 from elastic_cp.tensor.stored.columns import week_of
 from elastic_cp.tensor.stored.erasures import Erased
 from elastic_cp.tensor.stored.lost_rows import LostRows
-from elastic_cp.tensor.stored.rewriting import Plan
+from elastic_cp.tensor.stored.range_rewrite import Plan
 
 MOST_ROWS, SMALL_ROWS = 1 << 20, 1 << 15
 """A range holds at most about so many before it saves them; and files with fewer than so many are small."""
@@ -128,7 +128,7 @@ class RangeFiles:
 
     async def _save_waiting(self) -> None:
         def pack() -> list[tuple[int, LostRows, Array]]:
-            return [(week, own, packing.pack(own)) for week, own in LostRows.joined(waiting).by_week()]
+            return [(week, own, stored_format.pack(own)) for week, own in LostRows.joined(waiting).by_week()]
 
         waiting, self._waiting = self._waiting, []
         for week, own, data in await self._session.threads.compute(pack) if waiting else ():

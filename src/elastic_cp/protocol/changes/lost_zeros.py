@@ -20,14 +20,14 @@ from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.load import shuffle_steps
 from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.pairs import Doubt, Search, keeps_zeros_apart
 from elastic_cp.tensor.labelling.spellings import without_idle_zeros
 from elastic_cp.tensor.source import Mode, Seen
-from elastic_cp.tensor.stored.rewriting import Plan
+from elastic_cp.tensor.stored.range_rewrite import Plan
 
 _PADDED = "^0[0-9]+$"
 _HAS_ZEROS = np.iinfo(np.uint16).max
@@ -101,5 +101,5 @@ def _may_have_lost_zeros(mode: Mode, seen: Seen) -> bool:
 def _name(number: int, plan: Plan, inputs: Inputs, earlier: Sequence[Added]) -> str:
     if number < len(earlier):
         return earlier[number].name(number)
-    source, _ = shuffling.pieces_of(inputs)[int(np.argmax(plan.file_of_piece == number))]
+    source, _ = shuffle_steps.pieces_of(inputs)[int(np.argmax(plan.file_of_piece == number))]
     return source.file.path

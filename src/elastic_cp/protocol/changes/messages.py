@@ -10,7 +10,7 @@ from elastic_cp.protocol.epochs.handouts import Handout
 from elastic_cp.protocol.windows.parts import Cancelled, LocatedTiles
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.stored.erasures import Met
-from elastic_cp.tensor.stored.rewriting import Counts
+from elastic_cp.tensor.stored.range_rewrite import Counts
 
 
 class FoundErased(msgspec.Struct, frozen=True):
@@ -48,7 +48,7 @@ class Rewrite(Request[Rewritten], frozen=True):
     replaced: tuple[LocatedTiles, ...]
     others: tuple[LocatedTiles, ...]
     """Against which the new rows are held."""
-    struck: tuple[LocatedTiles, ...] = ()
+    tombstoned: tuple[LocatedTiles, ...] = ()
     """In which the rows of erased labels are cancelled."""
     lost: tuple[LocatedTiles, ...] = ()
     """The hashes against which the new rows are held."""

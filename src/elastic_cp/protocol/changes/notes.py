@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
@@ -123,5 +123,5 @@ def _are_at_hand(view: View, dataset: DatasetRecord) -> bool:
 
 
 async def save(view: View, notes: Notes, name: str) -> Named:
-    packed = await view.cluster.host.threads.compute(lambda: packing.pack(notes))
+    packed = await view.cluster.host.threads.compute(lambda: stored_format.pack(notes))
     return Named(name, await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packed)))

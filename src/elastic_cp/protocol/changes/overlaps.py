@@ -12,9 +12,9 @@ from typing import NamedTuple
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.core.records import Inputs
-from elastic_cp.protocol.load import shuffling
-from elastic_cp.tensor.repeats.sharing import SUSPECT_SHARE
-from elastic_cp.tensor.stored.rewriting import Counts
+from elastic_cp.protocol.load import shuffle_steps
+from elastic_cp.tensor.repeats.shared_rows import SUSPECT_SHARE
+from elastic_cp.tensor.stored.range_rewrite import Counts
 
 
 class Overlap(NamedTuple):
@@ -39,7 +39,7 @@ def overlap_among(
 
 
 def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]) -> None:
-    files = [source.file for source, _ in shuffling.pieces_of(inputs)]
+    files = [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
     equal, sampled = Counter[tuple[int, int]](), Counter[int]()
     for own in counts:
         equal.update({(piece, stored): rows for piece, stored, rows in own.equal_to_stored})

@@ -22,7 +22,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from elastic_cp.protocol.changes.notes import Notes
-from elastic_cp.protocol.core import label_files, packing
+from elastic_cp.protocol.core import label_files, stored_format
 from elastic_cp.protocol.core.backup_folders import RECEIPTS
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
@@ -82,8 +82,8 @@ class MakeReceipt(Request[str], frozen=True):
 
 async def make(host: Host, store: Store, request: MakeReceipt) -> str:
     erased = (await store.load(request.notes, Notes, insist=False)).erased
-    data = await host.threads.compute(lambda: packing.pack(Receipt(erased, request.unlisted)))
-    name = request.stem.name(f"{(checksum := packing.checksum(data)):x}")
+    data = await host.threads.compute(lambda: stored_format.pack(Receipt(erased, request.unlisted)))
+    name = request.stem.name(f"{(checksum := stored_format.checksum(data)):x}")
     await store.put(Put(request.incarnation, f"{request.folder}/{name}", checksum, data))
     return name
 
@@ -208,8 +208,10 @@ async def _is_done(caller: Caller, node: Member, request: Put | Copy) -> bool:
 
 
 def _stub(node: Member, record: DatasetRecord, stem: Stem) -> Put:
-    empty = packing.as_array(b"")
-    return Put(node.incarnation, f"{record.id}/{RECEIPTS}/{stem.name(STUB)}", packing.checksum(empty), empty)
+    empty = stored_format.as_array(b"")
+    return Put(
+        node.incarnation, f"{record.id}/{RECEIPTS}/{stem.name(STUB)}", stored_format.checksum(empty), empty
+    )
 
 
 async def read(

@@ -23,11 +23,11 @@ from elastic_cp.protocol.windows import progress
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, Cancelled, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.scatter.receipts import Receipts
-from elastic_cp.tensor.stored import striking
+from elastic_cp.tensor.stored import tombstones
 from elastic_cp.tensor.stored.columns import columns_of, week_of
 from elastic_cp.tensor.stored.erasures import Erased, Met
-from elastic_cp.tensor.stored.reading import OpenFile, Portion, steps
-from elastic_cp.tensor.stored.rewriting import Ended, NewRows, Plan, Rewriter, Rivals
+from elastic_cp.tensor.stored.file_reader import OpenFile, Portion, steps
+from elastic_cp.tensor.stored.range_rewrite import Ended, NewRows, Plan, Rewriter, Rivals
 from elastic_cp.tensor.stored.rows import bounds
 
 NEW_ROW_WEIGHT = 16
@@ -46,7 +46,7 @@ class Rewriting:
         erased, columns, listed = (
             await self._erased(plan),
             columns_of(plan.form),
-            striking.erased_columns(plan),
+            tombstones.erased_columns(plan),
         )
         ends, ids = bounds(request.block, plan.form.grid.blocks), erased.get(plan.long_column.name)
         met = {name: Met() for name in erased}
@@ -56,7 +56,7 @@ class Rewriting:
             lists += [(plan.long_column, cut.labels) for cut in (portion.cuts(*ends) if portion else ())]
             found = False
             for column, labels in lists:
-                own = striking.as_erased(column, labels)
+                own = tombstones.as_erased(column, labels)
                 found |= bool(erased[column.name].judged(own, met[column.name])[0].any())
             return found
 
@@ -72,15 +72,15 @@ class Rewriting:
             lambda: {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
         )
 
-    async def _strike(self, request: m.Rewrite, plan: Plan) -> tuple[dict[str, Array], Counter[int]]:
+    async def _tombstone(self, request: m.Rewrite, plan: Plan) -> tuple[dict[str, Array], Counter[int]]:
         """The rows to cancel by file, and their number by day."""
-        erased, cancelled, by_day = await self._erased(plan) if request.struck else {}, {}, Counter[int]()
-        ends, columns = bounds(request.block, plan.form.grid.blocks), striking.columns_read(plan)
-        for located in request.struck:
+        erased, cancelled, by_day = await self._erased(plan) if request.tombstoned else {}, {}, Counter[int]()
+        ends, columns = bounds(request.block, plan.form.grid.blocks), tombstones.columns_read(plan)
+        for located in request.tombstoned:
             file = await self._parts.open(located, columns)
             cuts = (await self._parts.portion(located, file, columns, *ends)).cuts(*ends)
             rows, own = await self._session.threads.compute(
-                partial(striking.strike, plan, erased, file, cuts)
+                partial(tombstones.tombstone, plan, erased, file, cuts)
             )
             cancelled[located.file.name] = rows
             by_day.update(own)
@@ -171,10 +171,10 @@ class Rewriting:
             saved += await saving
         finally:
             abandon(saving)
-        (cancelled, struck), counts = await self._strike(request, plan), rewriter.counts()
+        (cancelled, tombstoned), counts = await self._tombstone(request, plan), rewriter.counts()
         cancelled |= {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}
-        (by_day := Counter(counts.rows_by_day)).subtract(struck)
-        counts = replace(counts, rows_by_day=dict(by_day), erased=counts.erased + struck.total())
+        (by_day := Counter(counts.rows_by_day)).subtract(tombstoned)
+        counts = replace(counts, rows_by_day=dict(by_day), erased=counts.erased + tombstoned.total())
         for name, own in cancelled.items():
             self._cancelled[name].append(own)
         receipts = draft.receipts if draft else Receipts.none(0)
@@ -202,7 +202,9 @@ class Rewriting:
 
     async def _save(self, name: str, data: Array) -> Stored:
         session, opened = self._session, self._session.opened
-        return await session.store.save_bytes(name, data, opened.keepers, opened.copies, session.scope)
+        return await session.store.save_bytes(
+            name, data, opened.replica_holders, opened.copies, session.scope
+        )
 
 
 def _rows_of(draft: Draft) -> NewRows:

@@ -7,7 +7,7 @@ from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import in_turns
-from elastic_cp.protocol.load import shuffling
+from elastic_cp.protocol.load import shuffle_steps
 from elastic_cp.protocol.load.repeats import SampleVariety
 from elastic_cp.tensor.repeats.row_ids import possible_ids
 from elastic_cp.tensor.source import InputOptions
@@ -38,7 +38,7 @@ async def require_a_word(view: View, inputs: Inputs, long_mode: int) -> None:
     schema, change = inputs.schema, view.spec.change
     if schema.key or not schema.others or (change and change.no_key):
         return
-    pieces = shuffling.pieces_of(inputs)
+    pieces = shuffle_steps.pieces_of(inputs)
     pieces = pieces[:: -(-len(pieces) // SAMPLED_PIECES)]
     requests = (SampleVariety(*own, schema, view.spec.options, long_mode) for own in pieces)
     found = await view.calls(list(zip(in_turns(view, (own for own, _ in pieces)), requests, strict=True)))

@@ -24,9 +24,9 @@ from elastic_cp.tensor.labelling.pairs import Probes, Search, probed
 from elastic_cp.tensor.labelling.styles import of_precision
 from elastic_cp.tensor.source import INSTANT, Numerals
 from elastic_cp.tensor.stored.columns import FILE, columns_of, each
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, Portion
 from elastic_cp.tensor.stored.keys import keys_of
-from elastic_cp.tensor.stored.matching import compared_columns
-from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion
+from elastic_cp.tensor.stored.row_matcher import compared_columns
 
 
 class ShowSigns(Request[frozenset[Numerals]], OfRange, frozen=True):

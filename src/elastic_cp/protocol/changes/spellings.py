@@ -23,7 +23,7 @@ from elastic_cp.tensor.labelling.styles import FULL_CLOCK, SHORT_CLOCK
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Mode, Schema, Seen
 from elastic_cp.tensor.stored.columns import stored_form
-from elastic_cp.tensor.stored.rewriting import Plan
+from elastic_cp.tensor.stored.range_rewrite import Plan
 
 FEWEST_PROBES = 64
 

@@ -13,8 +13,8 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.reading import OpenFile, Portion, rows_like, steps
-from elastic_cp.tensor.stored.rewriting import STEP_ROWS
+from elastic_cp.tensor.stored.file_reader import OpenFile, Portion, rows_like, steps
+from elastic_cp.tensor.stored.range_rewrite import STEP_ROWS
 from elastic_cp.tensor.stored.rows import bounds
 
 T = TypeVar("T")

@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.backup_folders import MEANT
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import Cluster
 from elastic_cp.protocol.storage.saved_records import Listings
-from elastic_cp.tensor.stored import erasures, unlisting
+from elastic_cp.tensor.stored import erasures, filter_erasure
 
 REPEATS_NOTE = "repeats_erasures"
 """In the notes of a job that repeats them: the version that lacked them."""
@@ -63,7 +63,7 @@ async def find(cluster: Cluster, record: DatasetRecord, listings: Listings) -> U
                     continue
             elif is_all or is_later:
                 found.erased = await compute(functools.partial(receipts.joined, found.erased, receipt.erased))
-                found.unlisted = unlisting.united(found.unlisted, receipt.unlisted)
+                found.unlisted = filter_erasure.united(found.unlisted, receipt.unlisted)
         elif not is_later:
             continue
         found.spared.update(files)

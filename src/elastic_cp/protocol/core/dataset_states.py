@@ -96,7 +96,7 @@ def pending(
 ) -> Pending | None:
     """Of the latest erasure or deletion."""
     if not record.is_purging:
-        return Pending((), ()) if record.has_struck_rows else None
+        return Pending((), ()) if record.has_tombstoned_rows else None
     version, running = record.to_purge, {node.id for node in alive}
     if record.purged_in < version:
         machines = {node.machine for node in known if node.id not in running}

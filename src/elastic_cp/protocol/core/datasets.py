@@ -77,7 +77,7 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defa
     """The list of its rows that later adds have superseded."""
     inputs: tuple[int, int] = (0, 1 << 31)
     """Its rows are from this range of the added files."""
-    is_struck: bool = False
+    is_tombstoned: bool = False
     """Some of its cancelled rows are of erased labels, so it is yet to be rewritten."""
 
     @property
@@ -126,7 +126,7 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     salt: bytes = b""
     """The dataset's, with which those were made."""
     clears: int = 0
-    """Rewrites struck files, up to one in so many of the dataset's bytes."""
+    """Rewrites tombstoned files, up to one in so many of the dataset's bytes."""
     reopens: bool = False
     """The operator says that it lacks no erasure since its restore."""
     moved: tuple[tuple[str, str], ...] = ()
@@ -252,7 +252,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Its job."""
     erased_rows: ErasedRows = NONE_ERASED
     cleared_in: int = 0
-    """The latest that has retired a struck file."""
+    """The latest that has retired a tombstoned file."""
     deleted_in: int = 0
     purged_in: int = 0
     unpurged: tuple[str, ...] = ()
@@ -294,8 +294,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.restored_in >= max(1, self.reopened_in)
 
     @property
-    def has_struck_rows(self) -> bool:
-        return any(each.is_struck for each in self.tile_files)
+    def has_tombstoned_rows(self) -> bool:
+        return any(each.is_tombstoned for each in self.tile_files)
 
     @property
     def exists(self) -> bool:
@@ -377,7 +377,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         """`new` as the next version. That ends the claim, and retires the files which it lacks."""
         version, kept = self.version + 1, {each.name for each in new.current_files()}
         gone = (Retired(each, version) for each in self.current_files() if each.name not in kept)
-        if any(each.is_struck and each.file.name not in kept for each in self.tile_files):
+        if any(each.is_tombstoned and each.file.name not in kept for each in self.tile_files):
             new = replace(new, cleared_in=version)
         return replace(new, version=version, retired=(*self.retired, *gone), claimed_by=None)
 

@@ -1,8 +1,8 @@
 """Where a dataset's files belong. Pure functions.
 
 The workers take equal ranges of the hashes, a triple after another, and a file belongs with the worker of its
-range and that one's keepers. So a triple holds one range, the same in all weeks. Machines that are away or
-drained keep their places until they are forgotten. See journal/keeping-datasets.md.
+range and that one's replica holders. So a triple holds one range, the same in all weeks. Machines that are
+away or drained keep their places until they are forgotten. See journal/keeping-datasets.md.
 """
 
 import zlib
@@ -23,7 +23,10 @@ def in_order(members: Sequence[Member], known: Sequence[Member]) -> list[Member]
 
 
 def range_of(name: str, low: int, high: int, count: int) -> int:
-    """Which of `count` ranges a file belongs to. Files that lie across several are dealt out among those."""
+    """Which of `count` ranges a file belongs to.
+
+    Files that lie across several are assigned out among those.
+    """
     middle = (low + high) // 2 * count // HASHES
     inside = min(high, (middle + 1) * HASHES // count) - max(low, middle * HASHES // count)
     if inside >= MOSTLY * (high - low):

@@ -18,7 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.tensor.input.unknown.declared import Unknown
@@ -99,11 +99,11 @@ class _Salted(msgspec.Struct, Generic[T], frozen=True):
 
 
 def pack(content: Lists | JobLists | list[str]) -> Array:
-    return packing.pack(_Salted(secrets.token_bytes(16), content))
+    return stored_format.pack(_Salted(secrets.token_bytes(16), content))
 
 
 def unpack(data: Array, kind: type[T]) -> T:
-    return packing.unpack(data, _Salted[kind]).content  # type: ignore[valid-type]
+    return stored_format.unpack(data, _Salted[kind]).content  # type: ignore[valid-type]
 
 
 def folder_name(kind: str, spec: Spec) -> str:

@@ -10,7 +10,7 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.zones import Topology, name_order
 from elastic_cp.tensor.layout.grid import Sharding
 
-STAND_IN_KEEPERS = 3
+STAND_IN_REPLICA_HOLDERS = 3
 
 
 def share_a_host(members: Sequence[Member]) -> bool:
@@ -61,7 +61,7 @@ def by_copyset(members: Sequence[Member], known: Sequence[Member]) -> list[Membe
     return [member for slot in itertools.zip_longest(*machines) for member in slot if member]
 
 
-def keepers(
+def replica_holders(
     members: Sequence[Member], known: Sequence[Member] = (), topology: Topology | None = None
 ) -> dict[str, list[Member]]:
     """For each node, who keeps its copies: two machines with which they are spread, then stand-ins.
@@ -93,11 +93,13 @@ def keepers(
     chosen, end = {}, 0
     for group in filter(None, groups):
         end += len(group)
-        beyond = [machines[(end + step) % len(machines)] for step in range(2 + STAND_IN_KEEPERS)]
+        beyond = [machines[(end + step) % len(machines)] for step in range(2 + STAND_IN_REPLICA_HOLDERS)]
         for index, own in enumerate(group):
             # A copy in the node's own zone cannot make the file saved.
             mates = sorted(group[index + 1 :] + group[:index], key=lambda each: each.zone == own.zone)
-            near = list(dict.fromkeys([own, *mates, *beyond]))[: max(3, len(group)) + STAND_IN_KEEPERS]
+            near = list(dict.fromkeys([own, *mates, *beyond]))[
+                : max(3, len(group)) + STAND_IN_REPLICA_HOLDERS
+            ]
             near = outsiders.added_to(near)[1:]
             others = [present[each.machine] for each in dict.fromkeys([*best_pair(own, near), *near])]
             for slot, node in enumerate(present[own.machine]):
@@ -106,21 +108,21 @@ def keepers(
 
 
 class Outsiders:
-    """Nodes on different machines, which take turns as keepers for the zones that they are not in."""
+    """Nodes on different machines, which take turns as replica holders for the zones that they are not in."""
 
     def __init__(self, nodes: Sequence[Member]) -> None:
         self._nodes = nodes
         self._turns: dict[str, deque[Member]] = {}
 
     def added_to(self, holders: Sequence[Member]) -> list[Member]:
-        """With more, if need be, so that a keeper and its stand-ins are left outside any one zone."""
+        """With more, if need be, so that a replica holder and its stand-ins are left outside any one zone."""
         zone, inside = Counter(each.zone for each in holders).most_common(1)[0]
-        if not zone or len(holders) - inside >= STAND_IN_KEEPERS:
+        if not zone or len(holders) - inside >= STAND_IN_REPLICA_HOLDERS:
             return list(holders)
         if zone not in self._turns:
             self._turns[zone] = deque(each for each in self._nodes if each.zone != zone)
         machines = {each.machine: each for each in holders}
-        for each in itertools.islice(self._turns[zone], STAND_IN_KEEPERS):
+        for each in itertools.islice(self._turns[zone], STAND_IN_REPLICA_HOLDERS):
             machines.setdefault(each.machine, each)
         self._turns[zone].rotate(-1)
         return list(machines.values())

@@ -9,7 +9,7 @@ from elastic_cp import objects
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.prediction.interval import Interval, unbeaten
 from elastic_cp.model.problem import Problem, Settings
-from elastic_cp.model.search.continuing import Earlier
+from elastic_cp.model.search.continuation import Earlier
 from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.datasets import Change, Changed, Pin, Recognized, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Member, Party

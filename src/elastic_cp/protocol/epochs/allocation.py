@@ -42,7 +42,7 @@ CROWDED_FOR_S = 30.0
 """How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
 LOAN_S = 10.0
 PAUSE_A_PLACE_S, LONGEST_PAUSE_S = 0.04, 1.0
-WORKERS_A_FAR_KEEPER = 3
+WORKERS_A_FAR_REPLICA_HOLDER = 3
 """So that it has about as many copies to write as any worker."""
 NO_MEMORY = "waiting for memory that other jobs have"
 
@@ -66,25 +66,26 @@ class Share:
     members: list[Member]
     """With those that only read the input or keep copies."""
     workers: list[Member]
-    keepers: list[Member]
+    replica_holders: list[Member]
     """Not the mere readers, whose disks belong to other jobs."""
-    refuges: list[Member] = field(default_factory=list)
-    """Keepers that every node may turn to, since its usual ones have refused a file."""
+    fallback_nodes: list[Member] = field(default_factory=list)
+    """Replica holders that every node may turn to, since its usual ones have refused a file."""
 
     @classmethod
     def of_all(cls, usable: list[Member]) -> "Share":
         return cls(usable, [node for node in usable if node.works], usable)
 
-    def with_refuges(self, refuges: list[Member]) -> "Share":
-        members, keepers = (
-            sorted({*nodes, *refuges}, key=attrgetter("id")) for nodes in (self.members, self.keepers)
+    def with_fallback_nodes(self, fallback_nodes: list[Member]) -> "Share":
+        members, replica_holders = (
+            sorted({*nodes, *fallback_nodes}, key=attrgetter("id"))
+            for nodes in (self.members, self.replica_holders)
         )
-        return Share(members, self.workers, keepers, refuges)
+        return Share(members, self.workers, replica_holders, fallback_nodes)
 
 
 @dataclass
 class Lessons:
-    """What a job's epochs have shown about where its blocks fit. See `load/placing.py`."""
+    """What a job's epochs have shown about where its blocks fit. See `load/block_placement.py`."""
 
     needs: dict[int, Sequence[Memory]] = field(default_factory=dict)
     """Of each block, by the number of blocks."""
@@ -120,7 +121,7 @@ class Claim:
     """The job has stalled on a share."""
     reads_on_slow: bool = False
     """It may have input that only slow machines can describe."""
-    refuges: list[Member] = field(default_factory=list)
+    fallback_nodes: list[Member] = field(default_factory=list)
     share: Share | None = None
     waits: bool = False
     """It has asked for a share in vain, or an earlier leader had it. Only then does it hold up small jobs."""
@@ -362,8 +363,8 @@ class Allocation:
             if len(workers) == len(everyone.workers)
             else _around(workers, ranked, claim, passed_over)
         )
-        if refuges := list(filter(self._members.is_usable, claim.refuges)):
-            claim.share = claim.share.with_refuges(refuges)
+        if fallback_nodes := list(filter(self._members.is_usable, claim.fallback_nodes)):
+            claim.share = claim.share.with_fallback_nodes(fallback_nodes)
         claim.used.update(node.id for node in claim.share.members)
         return claim.share
 
@@ -540,23 +541,25 @@ def _kept_busy(claim: Claim, most: int, room: int) -> int:
 
 def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim, slow: set[Member]) -> Share:
     """Adds machines enough to spread three copies, and a reader for each file that only some nodes have."""
-    keepers = set(workers)
+    replica_holders = set(workers)
     for place in (attrgetter("machine"), attrgetter("host")):
-        places = set(map(place, keepers))
+        places = set(map(place, replica_holders))
         for node in ranked:
             if len(places) < 3 and place(node) not in places:
                 places.add(place(node))
-                keepers.add(node)
-    if not (topology := Topology(ranked)).are_spread(keepers):
+                replica_holders.add(node)
+    if not (topology := Topology(ranked)).are_spread(replica_holders):
         # Workers in the middle of the names may need an idle node on each side, to spare a busy one.
         enough = bisect.bisect(
-            range(len(ranked)), False, key=lambda at: topology.are_spread([*keepers, *ranked[: at + 1]])
+            range(len(ranked)),
+            False,
+            key=lambda at: topology.are_spread([*replica_holders, *ranked[: at + 1]]),
         )
-        if not topology.are_spread([*keepers, ranked[enough]]):
-            keepers.add(ranked[enough])
-        far = [node for node in ranked if topology.are_spread([*keepers, node])]
-        keepers.update(far[: max(1, len(workers) // WORKERS_A_FAR_KEEPER)])
-    members = set(keepers)
+        if not topology.are_spread([*replica_holders, ranked[enough]]):
+            replica_holders.add(ranked[enough])
+        far = [node for node in ranked if topology.are_spread([*replica_holders, node])]
+        replica_holders.update(far[: max(1, len(workers) // WORKERS_A_FAR_REPLICA_HOLDER)])
+    members = set(replica_holders)
     by_id, by_machine = {node.id: at for at, node in enumerate(ranked)}, defaultdict(list)
     for at, node in enumerate(ranked):
         by_machine[node.machine].append(at)
@@ -569,4 +572,4 @@ def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim, slow:
             members.update(able)
         elif members.isdisjoint(able):
             members.update(able[:1])
-    return Share(*(sorted(nodes, key=attrgetter("id")) for nodes in (members, workers, keepers)))
+    return Share(*(sorted(nodes, key=attrgetter("id")) for nodes in (members, workers, replica_holders)))

@@ -1,8 +1,9 @@
 """The one rule for committing new files, whether of a job's version or of a dataset's.
 
-An epoch's keepers are fixed at its start, and a node answers a save as soon as two have the file. A zone or
-a third machine may have come up since. So the coordinator judges the copies again just before it commits,
-among the nodes that can be used then, and has those made that lack. See journal/judging-at-the-commit.md.
+An epoch's replica holders are fixed at its start, and a node answers a save as soon as two have the file. A
+zone or a third machine may have come up since. So the coordinator judges the copies again just before it
+commits, among the nodes that can be used then, and has those made that lack. See
+journal/judging-at-the-commit.md.
 """
 
 import asyncio
@@ -24,7 +25,7 @@ from elastic_cp.protocol.storage.messages import AwaitCopies, CountCopies, Locat
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, SLOW_COPY_S, is_saved
 
 MOST_TRIED = 8
-"""Machines, for one file, beside the keepers of the node that saved it."""
+"""Machines, for one file, beside the replica holders of the node that saved it."""
 FILES_AT_ONCE = 256
 
 
@@ -80,7 +81,8 @@ class NewFiles:
         """By file, the machines that its sender has asked, and those that were asked from here."""
         self._receiving: list[Member] = []
         self._under_way: list[Member] = []
-        """The keepers that have yet to answer a sender, and the targets that have yet to answer here."""
+        """The replica holders that have yet to answer a sender, and the targets that have yet to answer here.
+        """
         self._ended, self._caller = Signal(), InTurn(view.cluster.peers)
 
     def are_saved(self) -> bool:
@@ -95,7 +97,10 @@ class NewFiles:
         }
 
     async def secure(self) -> None:
-        """Ends the epoch if another zone can be used and takes no copy. The next one has keepers there."""
+        """Ends the epoch if another zone can be used and takes no copy.
+
+        The next one has replica holders there.
+        """
         await self.copy()
         if not self.are_saved():
             raise Recover("a second zone can be used again, and has not taken its copies")
@@ -139,10 +144,12 @@ class NewFiles:
         answers = await self._view.each(self._senders, lambda _: asking) if self._senders else {}
         receiving = set[str]()
         for name, outcomes in itertools.chain.from_iterable(each.items() for each in answers.values()):
-            self._holders[name] |= {by_id[keeper] for keeper, has_it in outcomes.items() if has_it}
-            self._sent_to[name] = {by_id[keeper].machine for keeper in outcomes}
-            receiving.update(keeper for keeper, has_it in outcomes.items() if has_it is None)
-        self._receiving = [by_id[keeper] for keeper in sorted(receiving)]
+            self._holders[name] |= {
+                by_id[replica_holder] for replica_holder, has_it in outcomes.items() if has_it
+            }
+            self._sent_to[name] = {by_id[replica_holder].machine for replica_holder in outcomes}
+            receiving.update(replica_holder for replica_holder, has_it in outcomes.items() if has_it is None)
+        self._receiving = [by_id[replica_holder] for replica_holder in sorted(receiving)]
 
     @functools.cached_property
     def _paths(self) -> tuple[str, ...]:

@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import placement, stored_format
 from elastic_cp.protocol.core.ports import Epoch, Member, Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.session import Session
@@ -34,7 +34,7 @@ class Handout(msgspec.Struct, frozen=True, array_like=True):
 
     @staticmethod
     def enclosing(value: object) -> "Handout":
-        return Handout(packing.checksum(packed := packing.pack(value)), packed.tobytes())
+        return Handout(stored_format.checksum(packed := stored_format.pack(value)), packed.tobytes())
 
 
 class PassOn(Request[None], frozen=True):
@@ -48,7 +48,7 @@ class PassOn(Request[None], frozen=True):
 
 async def hand_out(view: View, nodes: Iterable[Member], value: object) -> Handout:
     def pack() -> tuple[np.ndarray, int]:
-        return (packed := packing.pack(value)), packing.checksum(packed)
+        return (packed := stored_format.pack(value)), stored_format.checksum(packed)
 
     packed, checksum = await view.cluster.host.threads.quick(pack)
     if len(packed) <= ENCLOSED_BYTES:
@@ -69,5 +69,7 @@ async def pass_on(session: Session, request: PassOn) -> None:
 
 
 async def received(session: Session, handout: Handout, kind: type[T]) -> T:
-    packed = packing.as_array(handout.enclosed) if handout.enclosed else session.handouts[handout.checksum]
-    return await session.threads.quick(lambda: packing.unpack(packed, kind))
+    packed = (
+        stored_format.as_array(handout.enclosed) if handout.enclosed else session.handouts[handout.checksum]
+    )
+    return await session.threads.quick(lambda: stored_format.unpack(packed, kind))

@@ -4,7 +4,7 @@ import msgspec
 
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Party, Request
-from elastic_cp.protocol.storage.messages import Keeper, ListFolders
+from elastic_cp.protocol.storage.messages import ListFolders, ReplicaHolder
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.ranges import Range
 from elastic_cp.tensor.scatter.receipts import Receipts
@@ -28,7 +28,7 @@ class AsOf(msgspec.Struct, frozen=True, array_like=True):
     step: int
     sequence: int
     ranges: tuple[Range, ...] = ()
-    """Of its block, if that was dealt."""
+    """Of its block, if that was assigned."""
 
 
 class Opened(msgspec.Struct, frozen=True):
@@ -51,7 +51,7 @@ class Opened(msgspec.Struct, frozen=True):
     """The size of the disk, of which `free_bytes` are left."""
     key_drafts: Drafted | None = None
     ranges: tuple[tuple[Range, ...], ...] = ()
-    """Of each block that is left in memory from a deal."""
+    """Of each block that is left in memory from an assignment."""
     could_not_spill: bool = False
 
 
@@ -62,7 +62,7 @@ class Open(Request[Opened], frozen=True):
     incarnation: str
     coordinator: str
     layout_epoch: int
-    keepers: tuple[Keeper, ...]
+    replica_holders: tuple[ReplicaHolder, ...]
     """Who keeps copies of this node's files, each on another machine: first choices, then stand-ins."""
     copies: int
     listing: ListFolders

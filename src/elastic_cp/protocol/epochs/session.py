@@ -22,7 +22,7 @@ from elastic_cp.protocol.core.ports import Epoch, Host, Threads
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope, Signal
 from elastic_cp.protocol.core.timeline import note_size
-from elastic_cp.protocol.epochs import budgeting
+from elastic_cp.protocol.epochs import memory_budget
 from elastic_cp.protocol.epochs.messages import AsOf, Open
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.layout.grid import Grid
@@ -130,14 +130,14 @@ class Session:
     def pool_for_loading(self, grid: Grid, rows: int) -> Pool:
         """`rows` are those of all the blocks."""
         note_size(self.opened.party, rows)
-        self.pool.room = budgeting.room_for_loading(self.pool, self.host.cores, grid, rows)
+        self.pool.room = memory_budget.room_for_loading(self.pool, self.host.cores, grid, rows)
         return self.pool
 
     async def make_room_for(self, problem: Problem) -> None:
         """Spills as much of the blocks as the fit needs."""
         note_size(self.opened.party, problem.totals.nnz)
         pool, blocks = self.pool, [held.block for held in self.blocks.values()]
-        if (room := budgeting.room_for_fitting(pool, problem, blocks)) == math.inf:
+        if (room := memory_budget.room_for_fitting(pool, problem, blocks)) == math.inf:
             pool.room = room
         else:
             await self.scope.once(("room", *self.blocks), functools.partial(self.spill_blocks, room))
@@ -170,4 +170,4 @@ class Session:
         return work() if size_bytes <= INLINE_BYTES else await self.threads.quick(work)
 
     async def save(self, name: str, value: object) -> Stored:
-        return await self.store.save(name, value, self.opened.keepers, self.opened.copies, self.scope)
+        return await self.store.save(name, value, self.opened.replica_holders, self.opened.copies, self.scope)

@@ -13,7 +13,7 @@ from collections.abc import Awaitable
 
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import first
-from elastic_cp.protocol.epochs import refuges
+from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs.view import Hindrance, JobWriter, Stall, View
 from elastic_cp.protocol.storage.inventory import Inventory
 
@@ -40,7 +40,7 @@ class Stalls:
         self._tried_at = self._doubted_for_s = 0.0
         """Of the latest try, by the job's own time."""
         self._room_bytes = math.inf
-        self._free_bytes: refuges.Room = {}
+        self._free_bytes: fallbacks.Room = {}
         """When the latest try began."""
 
     def _tried_for_s(self) -> float:
@@ -66,7 +66,9 @@ class Stalls:
         free = _free_at_first(view)
         if self._room_bytes == math.inf:
             return None if _has_any_grown(free, self._free_bytes) else self._reason
-        return None if refuges.has_grown(refuges.on_two_machines(free), self._room_bytes) else self._reason
+        return (
+            None if fallbacks.has_grown(fallbacks.on_two_machines(free), self._room_bytes) else self._reason
+        )
 
     async def wait_out(self, stall: Stall, view: View) -> None:
         """`view` is the one that met the stall."""
@@ -94,11 +96,11 @@ class Stalls:
         self._doubted_for_s = 0.0
 
 
-def _has_any_grown(room: refuges.Room, before: refuges.Room) -> bool:
-    return any(refuges.has_grown(free, before.get(node, math.inf)) for node, free in room.items())
+def _has_any_grown(room: fallbacks.Room, before: fallbacks.Room) -> bool:
+    return any(fallbacks.has_grown(free, before.get(node, math.inf)) for node, free in room.items())
 
 
-def _free_at_first(view: View) -> refuges.Room:
+def _free_at_first(view: View) -> fallbacks.Room:
     return {node: opened.free_bytes for node, opened in view.opened.items()}
 
 
@@ -112,8 +114,8 @@ async def _until_room_appears(view: View, *, on_any: bool) -> None:
     """Files need it on two machines, and spills on their own."""
     least, least_by_node = math.inf, _free_at_first(view)
     while True:
-        room = refuges.on_two_machines(by_node := await refuges.measure(view.down, view.cluster.members))
-        if refuges.has_grown(room, least) or (on_any and _has_any_grown(by_node, least_by_node)):
+        room = fallbacks.on_two_machines(by_node := await fallbacks.measure(view.down, view.cluster.members))
+        if fallbacks.has_grown(room, least) or (on_any and _has_any_grown(by_node, least_by_node)):
             return
         least = min(least, room)
         least_by_node = {node: min(free, least_by_node.get(node, free)) for node, free in by_node.items()}

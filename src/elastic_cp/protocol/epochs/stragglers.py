@@ -22,7 +22,7 @@ T = TypeVar("T")
 
 ASK_EVERY_S, ASK_EVERY_S_A_NODE = 0.5, 0.004
 TRIAL_S = 0.25
-"""Over two of the periods in which a container's share of the processors is dealt out."""
+"""Over two of the periods in which a container's share of the processors is assigned out."""
 COMPARED_MACHINES = 3
 PLAINLY_LATE = {False: 6, True: 4}
 """Of the time that the others take over a trial, by whether the machine was late before it."""

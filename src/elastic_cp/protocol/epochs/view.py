@@ -15,8 +15,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import label_files, packing, placement, tree
-from elastic_cp.protocol.core.forwarding import Downward, Forwarder
+from elastic_cp.protocol.core import label_files, placement, stored_format, tree
 from elastic_cp.protocol.core.label_files import JobLists
 from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
@@ -28,16 +27,17 @@ from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry, follows
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, beside, both, every, now
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.core.tree_calls import Downward, Forwarder
 from elastic_cp.protocol.core.watched_disk import DiskWait, GetDiskWait
 from elastic_cp.protocol.core.zones import Topology, only_zone
+from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs import messages as m
-from elastic_cp.protocol.epochs import refuges
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.protocol.storage.last_copies import LastCopies
-from elastic_cp.protocol.storage.messages import Keeper, ListFolders
+from elastic_cp.protocol.storage.messages import ListFolders, ReplicaHolder
 from elastic_cp.tensor.layout.grid import Sharding
 
 T = TypeVar("T")
@@ -148,8 +148,8 @@ class JobWriter:
         record = self.record
         return self.lists[record.lists.path].put_in(record) if record.lists else record
 
-    def take_refuge(self, nodes: list[Member]) -> None:
-        self._claim.refuges = nodes
+    def take_fallback_node(self, nodes: list[Member]) -> None:
+        self._claim.fallback_nodes = nodes
 
     def enter(self, phase: str) -> None:
         self._book()
@@ -252,7 +252,7 @@ class JobWriter:
         cluster, record = self._cluster, self.record
         assert record.spec is not None
         name = label_files.folder_name(kind, record.spec)
-        path = packing.folder_path(Epoch(record.id, record.epoch), packing.LAST_STEP, name)
+        path = stored_format.folder_path(Epoch(record.id, record.epoch), stored_format.LAST_STEP, name)
         file = await small_files.save(
             cluster.peers, cluster.members, f"{path}/0", data, one_will_do=one_will_do
         )
@@ -333,7 +333,9 @@ class View:
         self.mesh = arrange(cluster.members.known(), self.workers)
         self.by_id = {member.id: member for member in self.members}
         self.topology = Topology(self.usable)
-        self.keepers = refuges.keepers(share.keepers, cluster.members.known(), share.refuges, self.topology)
+        self.replica_holders = fallbacks.replica_holders(
+            share.replica_holders, cluster.members.known(), share.fallback_nodes, self.topology
+        )
         self.blind, self.hung = blind, blind.hung
         self.opened: dict[Member, m.Opened] = {}
         self.opening: Callable[[Member], m.Open]
@@ -385,13 +387,13 @@ class View:
         searches = tuple(rank for rank in record.ranks if rank not in ended)
 
         def request(member: Member) -> m.Open:
-            its_keepers = tuple(map(Keeper.of, self.keepers.get(member.id, ())))
+            its_replica_holders = tuple(map(ReplicaHolder.of, self.replica_holders.get(member.id, ())))
             return m.Open(
                 self.epoch,
                 member.incarnation,
                 me.address,
                 layout_epoch,
-                its_keepers,
+                its_replica_holders,
                 copies,
                 listing,
                 timeout_s,
@@ -457,15 +459,20 @@ class View:
             self._said.add(text)
             await self.writer.write(lambda record: self.writer.noted(record, text))
 
-    def turn_to(self, room: refuges.Room) -> bool:
-        """Gives the next epoch keepers that have room. False if no node would get a new one to try."""
-        chosen = refuges.choose(room, self.workers, self.share.refuges)
-        wider = self.share.with_refuges(chosen)
-        then = refuges.keepers(wider.keepers, self.cluster.members.known(), chosen, self.topology)
+    def turn_to(self, room: fallbacks.Room) -> bool:
+        """Gives the next epoch replica holders that have room.
+
+        False if no node would get a new one to try.
+        """
+        chosen = fallbacks.choose(room, self.workers, self.share.fallback_nodes)
+        wider = self.share.with_fallback_nodes(chosen)
+        then = fallbacks.replica_holders(
+            wider.replica_holders, self.cluster.members.known(), chosen, self.topology
+        )
         roomy = {node.machine for node in chosen}
-        for node, tried in self.keepers.items():
+        for node, tried in self.replica_holders.items():
             if roomy.intersection(each.machine for each in then[node]) - {each.machine for each in tried}:
-                self.writer.take_refuge(chosen)
+                self.writer.take_fallback_node(chosen)
                 return True
         return False
 

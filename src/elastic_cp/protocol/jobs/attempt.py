@@ -11,14 +11,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.model.control.controller import Controller
+from elastic_cp.protocol.assignment import range_assignment as reassigning
+from elastic_cp.protocol.assignment import repartition
+from elastic_cp.protocol.assignment.reassignment import Pacing
 from elastic_cp.protocol.changes import late_options
-from elastic_cp.protocol.changes.changing import Changing
+from elastic_cp.protocol.changes.change_epoch import Changing
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Layout, State
 from elastic_cp.protocol.core.tasks import both, every, first, now
-from elastic_cp.protocol.dealing import deal as dealing
-from elastic_cp.protocol.dealing import recutting
-from elastic_cp.protocol.dealing.pacing import Pacing
 from elastic_cp.protocol.epochs import durability, job_lists, time_shares
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.stragglers import HANDING_OVER_S
@@ -27,11 +27,11 @@ from elastic_cp.protocol.epochs.view import (
     View,
 )
 from elastic_cp.protocol.listing.readers import note_blind
-from elastic_cp.protocol.load import copies, loading, room
-from elastic_cp.protocol.search import searching
-from elastic_cp.protocol.train import predicting, ranks, restoring, resuming
-from elastic_cp.protocol.train.relabelling import make_lost_labels
-from elastic_cp.protocol.train.resuming import Start
+from elastic_cp.protocol.load import copies, load_steps, room
+from elastic_cp.protocol.search import generation_steps
+from elastic_cp.protocol.train import epoch_start, live_center, predictive_scores, ranks
+from elastic_cp.protocol.train.dictionary_rebuild import make_lost_labels
+from elastic_cp.protocol.train.live_center import Start
 from elastic_cp.protocol.train.steps import Steps
 from elastic_cp.protocol.train.versions import Versions
 from elastic_cp.protocol.windows.versions import job_inputs
@@ -87,7 +87,7 @@ class Attempt:
         await self.view.open()
         await job_lists.load(self.view)
         if layout := self._writer.record.layout:
-            return restoring.require_files(self.view, layout)
+            return epoch_start.require_files(self.view, layout)
         self._writer.enter("list")
         async with self._past_blind_machines():
             if change := self.view.spec.change:
@@ -127,20 +127,20 @@ class Attempt:
             return await ranks.end_given_up(writer)
         async with self._past_blind_machines():
             if self.inputs:
-                await loading.load(view, self.inputs)
+                await load_steps.load(view, self.inputs)
             layout = writer.record.layout
             assert layout is not None
             layout = layout.at_rank(writer.record.rank)
-            is_due = searching.is_due(view, layout)
-            deal = None if self.inputs else await recutting.place(view, layout, is_searching=is_due)
-            await self._search_and_train(layout, deal, earned, on_running)
+            is_due = generation_steps.is_due(view, layout)
+            assignment = None if self.inputs else await repartition.place(view, layout, is_searching=is_due)
+            await self._search_and_train(layout, assignment, earned, on_running)
 
     async def _go_back_to_the_best(self) -> None:
         """Ends the epoch, unless that version is the latest already, or is lost."""
         view, writer, best = self.view, self._writer, self._writer.record.best
         if best is None or best is writer.record.latest:
             return
-        if await restoring.is_given_up(view, best):
+        if await epoch_start.is_given_up(view, best):
             text = f"no live node has version {best.version}; stopping with the latest"
             return await writer.write(lambda record: writer.noted(record, text))
         await durability.secure_again(view, best.shards)
@@ -159,42 +159,48 @@ class Attempt:
             raise Recover(str(refusal)) from None
 
     async def _search_and_train(
-        self, stored: Layout, deal: dealing.Deal | None, earned: State | None, on_running: Callable[[], None]
+        self,
+        stored: Layout,
+        assignment: reassigning.Assignment | None,
+        earned: State | None,
+        on_running: Callable[[], None],
     ) -> None:
         """The owners need what a search finds. Neither they nor a search with room wait for lost blocks."""
-        view, layout = self.view, deal.layout if deal else stored
-        is_due, blocks_back = searching.is_due(view, layout), asyncio.Event()
+        view, layout = self.view, assignment.layout if assignment else stored
+        is_due, blocks_back = generation_steps.is_due(view, layout), asyncio.Event()
         resumed: Start | None = None
-        pacing = Pacing(view, layout, was_weighed=bool(deal) or not (self.inputs or is_due))
+        pacing = Pacing(view, layout, was_weighed=bool(assignment) or not (self.inputs or is_due))
 
         async def resume() -> Start | None:
             if is_due or layout.epoch == view.epoch.number:
                 return None
-            start = await restoring.serve(view, layout, await resuming.newest(view, layout, deal), deal)
+            start = await epoch_start.serve(
+                view, layout, await live_center.newest(view, layout, assignment), assignment
+            )
             await self._note_resumption(start)
             return start
 
         async def bring_back() -> None:
-            if deal:
-                await dealing.hand_out(view, deal)
+            if assignment:
+                await reassigning.hand_out(view, assignment)
             elif layout.epoch != view.epoch.number:
-                await dealing.bring_back(view, layout)
+                await reassigning.bring_back(view, layout)
 
         async def fit() -> None:
             if is_due:
-                if deal or room.building_in_turn(view, layout.memory):
+                if assignment or room.building_in_turn(view, layout.memory):
                     await blocks_back.wait()
                 self._is_searching = True
-                await searching.search(view, layout, blocks_back)
+                await generation_steps.search(view, layout, blocks_back)
                 self._is_searching = False
             await blocks_back.wait()
             if not (resumed or earned):
                 await pacing.before_training()
-            start = resumed or await restoring.serve(
-                view, layout, resuming.from_the_ledger(self._writer.record, layout, deal), deal
+            start = resumed or await epoch_start.serve(
+                view, layout, live_center.from_the_ledger(self._writer.record, layout, assignment), assignment
             )
             self._writer.enter("train")
-            await self._train(layout, start, earned, pacing, deal)
+            await self._train(layout, start, earned, pacing, assignment)
 
         async def tend_blocks() -> None:
             nonlocal resumed
@@ -204,8 +210,8 @@ class Attempt:
             if is_due:
                 self._writer.enter("search")
             blocks_back.set()
-            saving = functools.partial(dealing.saving, view, deal) if deal else None
-            await both(copies.copy_blocks(view, stored, saving), predicting.fit_afresh(view, layout))
+            saving = functools.partial(reassigning.saving, view, assignment) if assignment else None
+            await both(copies.copy_blocks(view, stored, saving), predictive_scores.fit_afresh(view, layout))
             await asyncio.Future()
 
         await first(fit(), tend_blocks())
@@ -227,7 +233,12 @@ class Attempt:
             await self._writer.write(lambda record: replace(record, waited_in=snapshot.sealed_in))
 
     async def _train(
-        self, layout: Layout, start: Start, earned: State | None, pacing: Pacing, deal: dealing.Deal | None
+        self,
+        layout: Layout,
+        start: Start,
+        earned: State | None,
+        pacing: Pacing,
+        assignment: reassigning.Assignment | None,
     ) -> None:
         view, record, memory = self.view, self._writer.record, start.snapshot.controller
         controller = view.cluster.numerics.make_controller(layout.problem, memory, record.setbacks)
@@ -236,8 +247,8 @@ class Attempt:
         if share := time_shares.of_the_rank(view):
             controller.keep_to(share.limit_s, share.left_s, now())
         steps = Steps(view, layout, controller, start, resumable=not earned)
-        versions = Versions(view, layout, steps, earned, deal)
+        versions = Versions(view, layout, steps, earned, assignment)
         self.training = Training(controller, steps, versions)
-        steps.should_pause = functools.partial(pacing.is_deal_due, controller)
+        steps.should_pause = functools.partial(pacing.is_assignment_due, controller)
         stepping = every([steps.run(versions.wants_pin, versions.take), asyncio.Future()])
-        await first(versions.run(), stepping, pacing.beside_training(steps.paused, deal))
+        await first(versions.run(), stepping, pacing.beside_training(steps.paused, assignment))

@@ -15,7 +15,7 @@ from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.backup_folders import KEPT
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
@@ -83,9 +83,9 @@ class Backups:
             await self._remove_marks(dataset_id, listings, KEPT)
 
     async def _put_marks(self, dataset_id: str, listings: Listings, kind: str, token: str) -> None:
-        folder, data = f"{dataset_id}/{kind}", packing.as_array(token.encode())
+        folder, data = f"{dataset_id}/{kind}", stored_format.as_array(token.encode())
         await every(
-            self._ask(node, Put(node.incarnation, f"{folder}/{token}", packing.checksum(data), data))
+            self._ask(node, Put(node.incarnation, f"{folder}/{token}", stored_format.checksum(data), data))
             for node, each in listings.items()
             if token not in each.get(folder, ())
         )

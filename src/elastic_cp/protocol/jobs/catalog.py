@@ -13,7 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Refused
@@ -42,7 +42,7 @@ def retention(record: JobRecord) -> Retention:
         # Above every name, since a finished job needs none of its uploads; but below a migration's files.
         before = f"{record.id}/~{'~' * record.is_bare}"
     elif record.ended or record.latest is None:
-        before = packing.folder_path(Epoch(record.id, record.epoch + record.ended), 0, "")
+        before = stored_format.folder_path(Epoch(record.id, record.epoch + record.ended), 0, "")
     else:
         before = record.latest.shards.path
     return Retention(

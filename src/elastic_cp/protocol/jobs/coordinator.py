@@ -23,7 +23,7 @@ from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Source, State
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.tasks import Signal, first, now
-from elastic_cp.protocol.epochs import refuges
+from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs.allocation import Claim, Share
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
@@ -41,9 +41,9 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.jobs.attempt import MOST_FRUITLESS_EPOCHS, Attempt
-from elastic_cp.protocol.jobs.moving import is_past_input
-from elastic_cp.protocol.jobs.upgrading import upgraded
-from elastic_cp.protocol.jobs.watching import Watch
+from elastic_cp.protocol.jobs.epoch_monitor import Watch
+from elastic_cp.protocol.jobs.evacuation import is_past_input
+from elastic_cp.protocol.jobs.old_fits import upgraded
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.messages import Ready, Sealed
@@ -51,7 +51,7 @@ from elastic_cp.protocol.train.steps import Diverged
 from elastic_cp.protocol.train.versions import Outdone
 
 MOST_INTERNAL_ERRORS = 3
-FRUITLESS_REST_S = 5.0
+FRUITLESS_BACKOFF_S = 5.0
 BRIEF_EPOCH_S = 1.0
 BATCH_FAILURES_S = 0.1
 """Failures come in groups, and one epoch can mend them all."""
@@ -169,7 +169,7 @@ class Coordinator:
             try:
                 await self._raise_epoch(reason)
                 if reason is not None:
-                    await self._rest_if_fruitless()
+                    await self._back_off_if_fruitless()
                 await members.changed.until(members.settled)
                 await self._run_epoch()
                 if writer.record.ended:
@@ -375,7 +375,7 @@ class Coordinator:
         allocation.forget_memory(writer.record.id)
         await asyncio.Future()
 
-    async def _rest_if_fruitless(self) -> None:
+    async def _back_off_if_fruitless(self) -> None:
         """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by.
 
         With no other job in line, a rest only keeps epochs that fail at once from swamping the ledger.
@@ -389,7 +389,7 @@ class Coordinator:
         ):
             self._attempt = None
             allocation.step_aside(self._claim)
-            await asyncio.sleep(FRUITLESS_REST_S)
+            await asyncio.sleep(FRUITLESS_BACKOFF_S)
             allocation.join(self._claim)
 
     async def _explain(self, refusal: Refused) -> str | None:
@@ -414,12 +414,12 @@ class Coordinator:
         assert self._attempt is not None
         view = self._attempt.view
         await self._writer.set_state("stalled", reason)
-        room = await refuges.measure(view.down, self._cluster.members)
+        room = await fallbacks.measure(view.down, self._cluster.members)
         if not view.turn_to(room):
             if await self._fail_change_without_room(view, reason):
                 return None
-            return await self._stall(Hindrance(reason), refuges.on_two_machines(room))
-        self._stalls.note(reason, refuges.on_two_machines(room))
+            return await self._stall(Hindrance(reason), fallbacks.on_two_machines(room))
+        self._stalls.note(reason, fallbacks.on_two_machines(room))
         return reason
 
     async def _fail_change_without_room(self, view: View, reason: str) -> bool:

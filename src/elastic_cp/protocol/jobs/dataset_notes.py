@@ -21,9 +21,9 @@ def of(
         causes = (("job", waits.jobs), ("machine", waits.machines))
         on = " and".join(f" on {kind} {some(names)}" for kind, names in causes if names)
         yield f"the {'erasure' if record.erased_in else 'deletion'} of dataset {record.name} is pending{on}"
-    if struck := sum(own.is_struck for own in record.tile_files):
+    if tombstoned := sum(own.is_tombstoned for own in record.tile_files):
         yield (
-            f"dataset {record.name} has {struck:,} files with erased rows, which no job reads. They are "
+            f"dataset {record.name} has {tombstoned:,} files with erased rows, which no job reads. They are "
             "rewritten a few at a time; if `elastic-cp jobs` shows that this fails, free some disk space"
         )
     if keeps_files and (record.exists or waits):

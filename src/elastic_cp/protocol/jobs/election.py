@@ -26,7 +26,7 @@ from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.jobs.witness import A_RENEWAL, Witness
-from elastic_cp.protocol.nodes.following import GRACE_S, Following
+from elastic_cp.protocol.nodes.heartbeat_sender import GRACE_S, Following
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, Probe
 from elastic_cp.protocol.nodes.speeds import Starved
 

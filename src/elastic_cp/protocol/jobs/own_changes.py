@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.changes import struck
+from elastic_cp.protocol.changes import tombstones
 from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.job_ids import new_job_id
@@ -49,11 +49,11 @@ async def submit_if_due(
     cluster.learn(await cluster.registry.create_job(job))
 
 
-async def clear_struck_rows(cluster: Cluster, record: DatasetRecord, jobs: Collection[JobRecord]) -> None:
+async def clear_tombstoned_rows(cluster: Cluster, record: DatasetRecord, jobs: Collection[JobRecord]) -> None:
     """The next step. After each failure it is half as large."""
     tried = tries(record, jobs, CLEARS_NOTE)
     failures = min(MOST_HALVINGS, sum(job.state == "failed" for job in tried))
-    change = Change(dataset=record.name, clears=struck.STEPS << failures)
+    change = Change(dataset=record.name, clears=tombstones.STEPS << failures)
     await submit_if_due(
         cluster, record, tried, change, note=CLEARS_NOTE, purpose="take erased rows off the disks"
     )

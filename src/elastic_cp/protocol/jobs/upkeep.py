@@ -17,21 +17,21 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.dataset_states import Copies, Losses
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.forwarding import Downward
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope, every, first
+from elastic_cp.protocol.core.tree_calls import Downward
 from elastic_cp.protocol.core.zones import Topology, only_zone
 from elastic_cp.protocol.epochs.view import Cluster
-from elastic_cp.protocol.jobs import scrubbing
+from elastic_cp.protocol.jobs import scrubber
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.drains import Drains
 from elastic_cp.protocol.jobs.duties import Duties, Rota
-from elastic_cp.protocol.jobs.homing import homes_by_file
+from elastic_cp.protocol.jobs.file_homes import homes_by_file
 from elastic_cp.protocol.nodes.root import Root
-from elastic_cp.protocol.storage import counting, inventory, mending, repair_plan
+from elastic_cp.protocol.storage import copy_counts, damage_repair, inventory, repair_plan
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import DAMAGED, TakeStock
 from elastic_cp.protocol.windows.parts import span_of_index
@@ -142,7 +142,7 @@ class Upkeep:
         members, scrubs = self._members, self._scrubs
 
         async def read(record: Kept, only_late: bool) -> float:
-            await scrubbing.scrub(self._cluster, self._catalog, self.down(), record, only_late=only_late)
+            await scrubber.scrub(self._cluster, self._catalog, self.down(), record, only_late=only_late)
             if self._latest(record).serial == record.serial:  # It got nowhere.
                 return min(AUDIT_EVERY_S, SCRUB_EVERY_S)
             self.repairs.make_due(record.id)
@@ -289,7 +289,7 @@ class Upkeep:
         async def count() -> Inventory:
             found = await Inventory.for_files(down, alive, files, members.patience_s)
             if isinstance(record, DatasetRecord):
-                copies = counting.counted(record, found)
+                copies = copy_counts.counted(record, found)
                 self._copies[record.id] = (record.version, generation), copies
                 lost = {name for name in files if not found.of(name)} if copies.out_of_reach else set()
                 asked = {node.id for node in alive if node not in found.silent} if lost else set()
@@ -368,7 +368,7 @@ class Upkeep:
             return False
         tiles = record.tile_files if isinstance(record, DatasetRecord) else ()
         indexes = {own.file.name: span_of_index(own) for own in tiles if own.file.name in spoilt}
-        return await mending.mend(self.down(), spoilt, found, usable, indexes)
+        return await damage_repair.mend(self.down(), spoilt, found, usable, indexes)
 
     async def _rescue(
         self,

@@ -11,7 +11,7 @@ import math
 
 import msgspec
 
-from elastic_cp.protocol.core import consenting
+from elastic_cp.protocol.core import loss_consent
 from elastic_cp.protocol.core.ports import Bookmark
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.rollback import Rollback
@@ -66,4 +66,4 @@ class Witness:
 
     async def report(self, lost: str, before: Rollback) -> None:
         log.info("the ledger has gone back: it lacks %s", lost)
-        await consenting.note_loss(self._registry, lost, before)
+        await loss_consent.note_loss(self._registry, lost, before)

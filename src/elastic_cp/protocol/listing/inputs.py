@@ -16,10 +16,10 @@ from elastic_cp.protocol.epochs.view import Hindrance, Superseded, View, some
 from elastic_cp.protocol.listing import hung_reads, manifests
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.memory import Memory, is_in_data_folders, recall
-from elastic_cp.protocol.listing.readers import dealt, note_blind, readers
+from elastic_cp.protocol.listing.readers import assigned, note_blind, readers
 from elastic_cp.protocol.listing.shares import list_in_shares
 from elastic_cp.protocol.listing.union import Found
-from elastic_cp.tensor.input import files, reading, search
+from elastic_cp.tensor.input import batch_reader, files, search
 from elastic_cp.tensor.source import InputFile, Schema
 
 OUTSIDER_TIMEOUT_S = 30.0
@@ -35,7 +35,7 @@ async def fixed_inputs(view: View) -> Inputs:
     found, start = await described(view, sources, claimed), record.warm_start
     if not found:
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    schema = reading.merge_schemas(
+    schema = batch_reader.merge_schemas(
         found, view.spec.options, start.modes if start and view.spec.assigns else None
     )
     return await fix(view, sources, schema)
@@ -86,7 +86,7 @@ async def fix(
 
 
 async def describe(view: View, sources: Sequence[Source]) -> list[tuple[InputFile, Schema]]:
-    shares, rows = dealt(view, sources), sum(source.file.rows for source in sources)
+    shares, rows = assigned(view, sources), sum(source.file.rows for source in sources)
 
     async def by(node: Member) -> list[Schema | None]:
         request = m.Describe(tuple(shares[node]), view.spec.options, view.epoch, rows)

@@ -65,7 +65,7 @@ def in_turns(view: View, sources: Iterable[Source]) -> list[Member]:
     return chosen
 
 
-def dealt(view: View, sources: Sequence[Source]) -> dict[Member, list[Source]]:
+def assigned(view: View, sources: Sequence[Source]) -> dict[Member, list[Source]]:
     shares = defaultdict(list)
     for node, source in zip(in_turns(view, sources), sources, strict=True):
         shares[node].append(source)

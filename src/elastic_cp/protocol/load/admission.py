@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Problem
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.messages import Get
@@ -67,7 +67,7 @@ async def refuse_pairs_among(
 async def _fetch(view: View, dictionaries: Folder, shard: int) -> Dictionary:
     name, stored = dictionaries.name(shard), dictionaries.files[shard]
     data = await view.call(view.by_id[stored.holders[0]], Get(name, stored.checksum))
-    return packing.unpack(data, Dictionary)
+    return stored_format.unpack(data, Dictionary)
 
 
 async def _labels_holding(view: View, dictionaries: Folder, least: float) -> dict[int, object]:

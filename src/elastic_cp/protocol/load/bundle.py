@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.load.messages import ReadOrder
 from elastic_cp.tensor.input import small_files
-from elastic_cp.tensor.input.reading import Joined
+from elastic_cp.tensor.input.batch_reader import Joined
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.placed import Placed, of_piece, of_run
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent

@@ -10,16 +10,16 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import placement, stored_format
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED, Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, both, every, first
-from elastic_cp.protocol.epochs import durability, refuges, thin_links
+from elastic_cp.protocol.epochs import durability, fallbacks, thin_links
 from elastic_cp.protocol.epochs.view import Recover, Stall, View, some
 from elastic_cp.protocol.listing.readers import is_at_hand, note_blind
-from elastic_cp.protocol.load import gridding, loading, room, shuffling
+from elastic_cp.protocol.load import grid_choice, load_steps, room, shuffle_steps
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.post import grouped
 from elastic_cp.protocol.storage import inventory
@@ -42,45 +42,45 @@ SPARE_COPIES_S = 30.0
 
 _Call: TypeAlias = tuple[Member, Request[dict[int, Stored]]]
 Saving: TypeAlias = Callable[[m.SaveBlock], _Call]
-"""Who stores a block that has been dealt out, and on which request."""
+"""Who stores a block that has been assigned out, and on which request."""
 
 
 class NoRoom(Stall):
     """For the whole blocks."""
 
 
-async def place_blocks(view: View, layout: Layout, *, will_deal: bool = False) -> None:
+async def place_blocks(view: View, layout: Layout, *, will_reassign: bool = False) -> None:
     """Places the blocks and the shards of a loaded job, or stalls it."""
-    view.blocks = await places(view, layout, will_deal=will_deal)
-    if will_deal and not room.all_fits(view, layout.memory):
-        view.blocks = await places(view, layout, will_deal=False)
+    view.blocks = await places(view, layout, will_reassign=will_reassign)
+    if will_reassign and not room.all_fits(view, layout.memory):
+        view.blocks = await places(view, layout, will_reassign=False)
     if reason := room.find_room(view, layout.memory):
         raise NoRoom(f"too few nodes are left for the job: {reason}")
     view.place_shards(layout.sharding)
 
 
-async def places(view: View, layout: Layout, *, will_deal: bool = True) -> list[Member]:
-    """For the blocks, if they stay whole. A later deal evens out those that must be rebuilt."""
+async def places(view: View, layout: Layout, *, will_reassign: bool = True) -> list[Member]:
+    """For the blocks, if they stay whole. A later assignment evens out those that must be rebuilt."""
     held = defaultdict(list)
     for node, opened in view.opened.items():
         for block in opened.blocks:
             held[block].append(node)
-    for block, nodes in shuffling.drafted(view)[layout.grid].items():
+    for block, nodes in shuffle_steps.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
     grid, stored = layout.grid, stored_on(view)
     files = tile_files((await job_inputs(view)).sources) if grid.in_hash_order else []
     on_disk = ranges.holders(view, files, grid.blocks) if files else stored
-    if will_deal:  # Then a block that cannot be fetched stays where it is.
+    if will_reassign:  # Then a block that cannot be fetched stays where it is.
         on_disk = {block: nodes for block, nodes in on_disk.items() if block in stored or block not in held}
     view.blocks = placement.place_blocks(grid.blocks, view.workers, held, on_disk)
-    if will_deal:
+    if will_reassign:
         built = {block for block, node in enumerate(view.blocks) if node in held.get(block, ())}
         left = (
             dict.fromkeys(stored, 1.0)
-            | dict.fromkeys(built, gridding.BUILT_WEIGHT)
-            | gridding.left_to_do(view, grid)
+            | dict.fromkeys(built, grid_choice.BUILT_WEIGHT)
+            | grid_choice.left_to_do(view, grid)
         )
-        gridding.spread_the_lost(view, grid, left, files)
+        grid_choice.spread_the_lost(view, grid, left, files)
     return view.blocks
 
 
@@ -140,7 +140,7 @@ async def _rebuild(view: View, layout: Layout, lost: list[int]) -> None:
     inputs = await job_inputs(view)
     try:
         try:
-            await loading.rebuild(view, inputs, layout, lost)
+            await load_steps.rebuild(view, inputs, layout, lost)
         except Refused as refusal:
             if refusal.code == "unseen":
                 await note_blind(view, inputs.sources, refusal)
@@ -169,7 +169,7 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
     if placement.share_a_host(view.members) and not has_failed:
         return
     if not has_failed:
-        await _until_copies_pay(view, is_dealt=bool(saving))
+        await _until_copies_pay(view, is_assigned=bool(saving))
     await _store(view, range(layout.grid.blocks), saving)
     if has_failed:
         await view.each(loaders, lambda _: m.EndLoading(view.epoch))
@@ -177,7 +177,7 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
         await _say_loaded(view)
 
 
-async def _until_copies_pay(view: View, *, is_dealt: bool) -> None:
+async def _until_copies_pay(view: View, *, is_assigned: bool) -> None:
     """They insure the load, and slow the fit. A fit that ends this soon is at risk for less long without."""
     record, members = view.writer.record, view.cluster.members
     after_s, thin_s = UNINSURED_SHARE * reading_s(record), 0.0
@@ -185,7 +185,7 @@ async def _until_copies_pay(view: View, *, is_dealt: bool) -> None:
         after_s = max(after_s, COPY_AFTER_S)
         if not (layout := _layout(view)).grid.in_hash_order:
             thin_s = await thin_links.crossing_s(view, CROSSING_BYTES * layout.problem.totals.nnz)
-    after_s += is_dealt * record.fit_seconds  # The deal has dropped any copies that were under way.
+    after_s += is_assigned * record.fit_seconds  # The assignment has dropped any copies that were under way.
     await first(
         asyncio.sleep(max(min(after_s, LONGEST_UNINSURED_S), thin_s) - record.fit_seconds),
         members.changed.until(lambda: any(map(members.roster.is_drained, members.alive()))),
@@ -228,7 +228,7 @@ async def _store(view: View, blocks: Iterable[int], saving: Saving | None = None
         not view.writer.losses() or layout.grid.blocks >= 2 * len(view.workers)
     ):
         return  # A dataset's tiles are their copies. But a node's whole share takes long to open again.
-    new_path = packing.folder_path(view.epoch, packing.LAST_STEP, "blocks")
+    new_path = stored_format.folder_path(view.epoch, stored_format.LAST_STEP, "blocks")
     folder = layout.blocks or Folder(
         new_path, (UNSAVED,) * layout.grid.blocks * room.files_a_block(view, layout)
     )
@@ -268,11 +268,11 @@ async def _save_block(view: View, call: Callable[[int], _Call]) -> dict[int, Sto
         except Refused as refusal:
             if refusal.code != "disk":
                 raise
-        await _leave_for_room(view, await refuges.measure(view.down, view.cluster.members))
+        await _leave_for_room(view, await fallbacks.measure(view.down, view.cluster.members))
         await asyncio.sleep(COPY_AGAIN_S)
 
 
-async def _leave_for_room(view: View, free: refuges.Room) -> None:
+async def _leave_for_room(view: View, free: fallbacks.Room) -> None:
     """Ends the epoch if the next would have other disks to try. That is no stall, since versions fit."""
     if view.turn_to(free):
         await view.writer.write(lambda record: view.writer.noted(record, "copying blocks to other disks"))
@@ -294,7 +294,7 @@ async def _say_loaded(view: View) -> None:
     warm, lists = view.writer.record.warm_start, view.writer.record.lists
     folders += filter(None, [warm.rows if warm else None, lists])
     fixed = {name: file for folder in folders for name, file in folder.saved().items()}
-    keepers = view.share.keepers
+    replica_holders = view.share.replica_holders
     while True:
         seen, files = view.writer.record, dict(fixed)
         for manifest in filter(None, (seen.latest, *seen.finals.values())):
@@ -306,7 +306,7 @@ async def _say_loaded(view: View) -> None:
             peers,
             files,
             [*view.members, *others],
-            keepers,
+            replica_holders,
             members.known(),
             members.patience_s,
             view.topology,
@@ -317,15 +317,15 @@ async def _say_loaded(view: View) -> None:
         if complete:  # A newer version has not waited for its third copies.
             await asyncio.sleep(SLOW_COPY_S)
             continue
-        free, size = await refuges.measure(peers, members), max(file.size for file in files.values())
-        if len({node.machine for node in keepers if free.get(node, 0) >= size}) < placement.copy_count(
-            keepers
-        ):
+        free, size = await fallbacks.measure(peers, members), max(file.size for file in files.values())
+        if len(
+            {node.machine for node in replica_holders if free.get(node, 0) >= size}
+        ) < placement.copy_count(replica_holders):
             await _leave_for_room(view, free)
         await asyncio.sleep(COPY_AGAIN_S)
     await tile_copies.until_complete(view)
     await members.changed.until(lambda: not durability.can_be_raised(view))  # Or the next epoch says it.
-    text = f"loaded: every block is on {placement.copy_count(keepers)} machines"
+    text = f"loaded: every block is on {placement.copy_count(replica_holders)} machines"
     await view.writer.write(
         lambda record: view.writer.noted(
             _with_layout(inventory.with_holders(record, mended), loaded=True), text

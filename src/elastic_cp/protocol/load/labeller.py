@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.core.timeline import span
@@ -69,7 +69,10 @@ class Labeller:
 
             def merge() -> tuple[Dictionary, dict[int, bool], dict[int, bytes]]:
                 merged = merge_offers(plan.form.schema, plan.form.grid, request.sharding, shard, offers)
-                if request.expected and packing.checksum(packing.pack(merged)) != request.expected[shard]:
+                if (
+                    request.expected
+                    and stored_format.checksum(stored_format.pack(merged)) != request.expected[shard]
+                ):
                     raise InputError("the input has other labels than when it was first read")
                 integers = {mode: labels.all_plain_integers() for mode, labels in merged.labels.items()}
                 return merged, integers, common_labels(merged, plan.form.grid, blocks, offers)
@@ -111,7 +114,7 @@ class Labeller:
         def offers_of(block: int, draft: Draft) -> list[m.Offered]:
             with draft.whole() as builder:
                 offers, summed = builder.offers(sharding), builder.sums()
-            packed = {sums.shard_of(sharding, block): packing.pack(summed)} if summed else {}
+            packed = {sums.shard_of(sharding, block): stored_format.pack(summed)} if summed else {}
             return [m.Offered(owners[s], s, block, offer, packed.get(s)) for s, offer in offers.items()]
 
         with span("offer"):

@@ -10,14 +10,14 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.mask import Mask
 from elastic_cp.model.problem import Problem, Totals
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.listing.messages import SurveyPiece as SurveyPiece
 from elastic_cp.protocol.storage.messages import Located
-from elastic_cp.tensor.blocks.opening import Tally
+from elastic_cp.tensor.blocks.tile_opener import Tally
 from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Sharding
@@ -65,7 +65,7 @@ class Prepare(Request[list[tuple[Stretch, ...]]], frozen=True, dict=True):
 
     @functools.cached_property
     def _unpacked(self) -> tuple[dict[int, str], Mesh, list[str]]:
-        return packing.unpack(self.places, tuple[dict[int, str], Mesh, list[str]])
+        return stored_format.unpack(self.places, tuple[dict[int, str], Mesh, list[str]])
 
     @property
     def destinations(self) -> dict[int, str]:
@@ -220,7 +220,7 @@ class Unobserved(msgspec.Struct, frozen=True, eq=False):
     def applied_to(self, index: int, block: Block) -> Block:
         if self.mask is None:
             return replace(block, only_given=True) if self.only_given else block
-        mask = packing.unpack(self.mask, Mask)
+        mask = stored_format.unpack(self.mask, Mask)
         layers = np.unravel_index(index, list(map(len, self.layer_sizes)))
         for mode in (mode for mode in mask.modes if len(self.layer_sizes[mode]) > 1):
             mask = mask.taken(

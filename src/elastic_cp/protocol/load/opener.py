@@ -13,14 +13,14 @@ from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, PORTION_ROWS, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.blocks.opening import Opened
+from elastic_cp.tensor.blocks.tile_opener import Opened
 from elastic_cp.tensor.layout.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.opening import BUCKET_ROWS, WindowOpener
-from elastic_cp.tensor.stored.reading import Portion, cuts_of, steps
+from elastic_cp.tensor.stored.file_reader import Portion, cuts_of, steps
 from elastic_cp.tensor.stored.rows import bounds
 from elastic_cp.tensor.stored.window import Question, Window
+from elastic_cp.tensor.stored.window_opener import BUCKET_ROWS, WindowOpener
 
 
 class OpenWindow(Request[None], frozen=True):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Host, Refused
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.stored import Stored
@@ -31,7 +31,7 @@ from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.local import local_batches
 from elastic_cp.protocol.windows.parts import Cancelled
-from elastic_cp.tensor.input import access, files, manifests, reading, small_files
+from elastic_cp.tensor.input import access, batch_reader, files, manifests, small_files
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_stored
 from elastic_cp.tensor.labelling.pairs import Probes, probed, vouched_for
 from elastic_cp.tensor.repeats.row_ids import Variety, variety_of
@@ -39,7 +39,7 @@ from elastic_cp.tensor.repeats.whole_rows import Order, RowSample, sample_of
 from elastic_cp.tensor.scatter.placed import Placed, of_piece
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import sums
-from elastic_cp.tensor.stored.reading import NO_ROWS
+from elastic_cp.tensor.stored.file_reader import NO_ROWS
 from elastic_cp.tensor.stored.window import Question
 
 
@@ -53,13 +53,13 @@ class Reader(WatchedReads):
         def schema_of(source: Source, on_step: OnStep) -> Schema | None:
             on_step(source.name)
             with self._opened(source) as file:
-                return _as_named(reading.read_schema(file, request.options), file, source)
+                return _as_named(batch_reader.read_schema(file, request.options), file, source)
 
         def schemas(on_step: OnStep) -> Iterator[Schema | None]:
             for run in small_files.runs(request.sources, lambda source: source.file):
                 on_step(run[0].name)
                 if (own := self._joined(run)) and (
-                    schema := reading.read_joined_schema(own, request.options)
+                    schema := batch_reader.read_joined_schema(own, request.options)
                 ):
                     yield from [schema, *[None] * (len(run) - 1)]
                 else:
@@ -97,8 +97,8 @@ class Reader(WatchedReads):
 
     async def lend(self, source: Source, notes: Notes) -> Lent:
         def content(on_step: OnStep) -> Lent:
-            data = packing.as_array(b"".join(self._stored_bytes(notes.stamped(source), on_step)))
-            return Lent(data, packing.checksum(data), notes.stamps[source.name])
+            data = stored_format.as_array(b"".join(self._stored_bytes(notes.stamped(source), on_step)))
+            return Lent(data, stored_format.checksum(data), notes.stamps[source.name])
 
         self.refuse_if_hung([source])
         return await self.watched(source.name, content)
@@ -119,7 +119,7 @@ class Reader(WatchedReads):
         def sample(source: Source, order: Order, on_step: OnStep) -> RowSample:
             on_step(source.name)
             with self._opened(source) as file:
-                read = partial(reading.read_piece, file, order.piece, schema, options, _any_value)
+                read = partial(batch_reader.read_piece, file, order.piece, schema, options, _any_value)
                 return sample_of(lambda also: _in_steps(read(also), source, on_step), schema, options, order)
 
         await self._check_all(source for source, _ in request.orders)
@@ -133,7 +133,7 @@ class Reader(WatchedReads):
         def sample(on_step: OnStep) -> Variety:
             on_step(source.name)
             with self._opened(source) as file:
-                read = reading.read_piece(
+                read = batch_reader.read_piece(
                     file, request.piece, schema, request.options, _any_value, schema.others
                 )
                 return variety_of(_in_steps(read, source, on_step), schema, request.long_mode)
@@ -170,7 +170,7 @@ class Reader(WatchedReads):
     ) -> Iterator[Batch]:
         on_step(source.name)
         with self._opened(source) as file:
-            read = reading.read_piece(file, piece, request.schema, request.options, _any_value)
+            read = batch_reader.read_piece(file, piece, request.schema, request.options, _any_value)
             yield from _in_steps(read, source, on_step)
 
     async def _check_all(self, sources: Iterable[Source]) -> None:
@@ -202,7 +202,7 @@ class Reader(WatchedReads):
             )
             return
         with self._opened(source) as file:
-            yield from reading.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
+            yield from batch_reader.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
 
     def placed(
         self,
@@ -219,10 +219,10 @@ class Reader(WatchedReads):
 
     def joined_batch(
         self, run: Sequence[Source], schema: Schema, options: InputOptions, loss: str
-    ) -> reading.Joined | None:
+    ) -> batch_reader.Joined | None:
         """All of a run of small files, or None if each must be read by `batches`. Blocks on the disk."""
         own = self._joined(run)
-        return reading.read_joined(own, schema, options, loss_named(loss).first_bad) if own else None
+        return batch_reader.read_joined(own, schema, options, loss_named(loss).first_bad) if own else None
 
     def _stored_bytes(self, source: Source, on_step: OnStep) -> Iterator[bytes]:
         on_step(source.name)
@@ -301,6 +301,6 @@ def _as_named(schema: Schema | None, own: InputFile, source: Source) -> Schema |
 def _is_sound(path: str, stored: Stored) -> bool:
     """A disk that fails while an upload is read must not pass for bad input."""
     try:
-        return packing.checksum(packing.as_array(Path(path).read_bytes())) == stored.checksum
+        return stored_format.checksum(stored_format.as_array(Path(path).read_bytes())) == stored.checksum
     except OSError:
         return False

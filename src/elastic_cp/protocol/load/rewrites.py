@@ -14,7 +14,7 @@ from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load.shuffling import pieces_of
+from elastic_cp.protocol.load.shuffle_steps import pieces_of
 from elastic_cp.tensor.input.stamps import Stamp
 from elastic_cp.tensor.scatter.receipts import Receipts, stamp_hashes
 

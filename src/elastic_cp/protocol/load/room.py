@@ -11,8 +11,8 @@ from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
 from elastic_cp.protocol.epochs.view import Hindrance, TooLarge, View
-from elastic_cp.protocol.load import placing
-from elastic_cp.protocol.load.placing import host_memory
+from elastic_cp.protocol.load import block_placement
+from elastic_cp.protocol.load.block_placement import host_memory
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding
 
@@ -51,7 +51,9 @@ def memory_shortage(view: View, by_block: Sequence[needs.Memory], *, spills: boo
     for host, has in host_memory(view).items():
         wanted = least = needs.host_bytes(by_host[host], has)
         if wanted > has and spills:
-            least = placing.least_bytes(by_host[host], has, in_turn=view.writer.record.layout is not None)
+            least = block_placement.least_bytes(
+                by_host[host], has, in_turn=view.writer.record.layout is not None
+            )
         if least > has and any(by_host[host]):
             return f"it needs {_amount(least)} of memory on {host}, which has {_amount(has, math.floor)}"
         reserved[host] = min(wanted, has)
@@ -61,14 +63,16 @@ def memory_shortage(view: View, by_block: Sequence[needs.Memory], *, spills: boo
 
 def find_room(view: View, by_block: Sequence[needs.Memory]) -> str | None:
     """As `memory_shortage`, once the blocks that lack room have been placed where there is some."""
-    view.blocks = placing.best(view, by_block)
+    view.blocks = block_placement.best(view, by_block)
     return memory_shortage(view, by_block)
 
 
 def building_in_turn(view: View, by_block: Sequence[needs.Memory]) -> set[str]:
     """The hosts that have no room to build all their blocks at once."""
     by_host, memory = _by_host(view, by_block), host_memory(view).items()
-    return {host for host, has in memory if placing.least_bytes(by_host[host], has, in_turn=False) > has}
+    return {
+        host for host, has in memory if block_placement.least_bytes(by_host[host], has, in_turn=False) > has
+    }
 
 
 def cut_for_spilling(
@@ -125,10 +129,10 @@ def _files(view: View, share: float, grid: Grid) -> int:
 
 def _require_room_for_spills(view: View, by_block: Sequence[needs.Memory], is_loaded: bool) -> None:
     disks = {node.host: opened for node, opened in view.opened.items()}
-    is_begun, memory = is_loaded or placing.is_begun(view), host_memory(view)
+    is_begun, memory = is_loaded or block_placement.is_begun(view), host_memory(view)
     for host, nodes in _by_host(view, by_block).items():
         blocks, free = [each for node in nodes for each in node], disks[host].free_bytes
-        wanted = placing.spillable_bytes(blocks, is_loaded=is_loaded) - memory[host]
+        wanted = block_placement.spillable_bytes(blocks, is_loaded=is_loaded) - memory[host]
         has = _amount(memory[host], math.floor)
         need = f"beside {has} of memory it needs at least {_amount(wanted)} of disk on {host}"
         if wanted > (size := max(disks[host].disk_bytes, free)):
@@ -145,7 +149,7 @@ def check_room(
     A disk is judged by its size. One that is only full is no fault of the job's, which waits for room.
     Blocks count once their `entries` are known, since any part of the rows may be repeats.
     """
-    by_block = placing.settle(view, by_block, are_built=entries is not None)
+    by_block = block_placement.settle(view, by_block, are_built=entries is not None)
     if reason := memory_shortage(view, by_block):
         reason += ". Labels, shared rows and buffers cannot be spilled; fewer nodes need less"
         _refuse(view, reason, for_good=_is_short_with_all(view, by_block))
@@ -208,7 +212,7 @@ def _is_short_with_all(view: View, by_block: Sequence[needs.Memory]) -> bool:
     part, nodes = len(set(view.blocks)) / len(everyone), Counter(node.host for node in everyone)
     most = max(node.memory_bytes for node in everyone)
     return any(
-        part * placing.least_bytes(by_host[host], has, in_turn=False) > most * nodes[host]
+        part * block_placement.least_bytes(by_host[host], has, in_turn=False) > most * nodes[host]
         for host, has in host_memory(view).items()
         if len(by_host[host]) == nodes[host]
     )

@@ -1,4 +1,4 @@
-"""Cutting a block into runs of slices, and joining them again: for its copies, and for a deal.
+"""Cutting a block into runs of slices, and joining them again: for its copies, and for an assignment.
 
 Both change only what depends on the slices, so every other field of a block is carried along unnamed.
 """

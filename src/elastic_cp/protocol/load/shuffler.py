@@ -19,11 +19,11 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.bundle import Bundle
 from elastic_cp.protocol.load.drafts import Drafts, Split
-from elastic_cp.protocol.load.lending import Lender, chunk_of
 from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.load.shared_chunks import Lender, chunk_of
 from elastic_cp.tensor.blocks.draft import Draft
-from elastic_cp.tensor.input.reading import Joined
+from elastic_cp.tensor.input.batch_reader import Joined
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.needs import Extent, split_rows
 from elastic_cp.tensor.layout.survey import Survey, survey

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.records import PUBLIC_NOTE, Layout, Spec
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.epochs.session import Session
@@ -55,7 +55,7 @@ async def save(
 
 
 def total_of(packed: Iterable[Array], blocks: int) -> Sums:
-    return total((packing.unpack(each, Sums) for each in packed), blocks)
+    return total((stored_format.unpack(each, Sums) for each in packed), blocks)
 
 
 def folder_with_sums(view: View, path: str, saved: Mapping[int, m.SavedDictionary]) -> Folder:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.tasks import Scope, now
-from elastic_cp.protocol.nodes.crowding import Excuses
+from elastic_cp.protocol.nodes.busy_cores import Excuses
 from elastic_cp.protocol.nodes.heartbeats import (
     INTERVAL_S,
     LATE_S,

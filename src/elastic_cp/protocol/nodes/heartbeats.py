@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Lease
@@ -26,11 +26,11 @@ class Places(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, tree: Tree, mesh: Mesh | None) -> "Places":
         """Without a mesh, as where all nodes share a host, no connections are kept open."""
-        packed = packing.pack((tree, mesh))
-        return cls(str(packing.checksum(packed)), packed.tobytes())
+        packed = stored_format.pack((tree, mesh))
+        return cls(str(stored_format.checksum(packed)), packed.tobytes())
 
     def around(self, address: str) -> "Neighbours":
-        tree, mesh = packing.unpack(packing.as_array(self.packed), tuple[Tree, Mesh | None])
+        tree, mesh = stored_format.unpack(stored_format.as_array(self.packed), tuple[Tree, Mesh | None])
         below, tops = tree.children(address), tree.children(None)
         return Neighbours(tree.parents.get(address), below, tops, mesh.peers(address) if mesh else None)
 

@@ -21,7 +21,7 @@ from elastic_cp.protocol.core.mesh import Mesh, arrange
 from elastic_cp.protocol.core.ports import Member, cannot_tell
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal, first
-from elastic_cp.protocol.nodes.crowding import Excuses
+from elastic_cp.protocol.nodes.busy_cores import Excuses
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, LATE_S, TICK_S, Line
 from elastic_cp.protocol.nodes.speeds import Speeds, described
 from elastic_cp.protocol.nodes.twins import Twin, are_twins, is_stand_in, stand_in, stands_for

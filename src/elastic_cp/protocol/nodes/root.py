@@ -11,10 +11,10 @@ from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Member, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.tasks import Scope, now
-from elastic_cp.protocol.nodes.crowding import Excuses
+from elastic_cp.protocol.nodes.busy_cores import Excuses
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, TICK_S, Heard, Heartbeat, Places, Pulse, Rouse
+from elastic_cp.protocol.nodes.machine_pings import Vanishings
 from elastic_cp.protocol.nodes.membership import ROUND_S, Membership
-from elastic_cp.protocol.nodes.vanishing import Vanishings
 
 
 class Root:

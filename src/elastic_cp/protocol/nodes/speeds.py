@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Host, Member, Unreachable
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.nodes.following import Following
+from elastic_cp.protocol.nodes.heartbeat_sender import Following
 from elastic_cp.protocol.nodes.messages import EnterSlow, GetSpeed
 
 SLOW_SHARE, RECOVERED_SHARE = 0.4, 0.6

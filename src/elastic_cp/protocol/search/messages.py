@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.continuing import Counted, Earlier
+from elastic_cp.model.search.continuation import Counted, Earlier
 from elastic_cp.model.search.samples import Cut, Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.protocol.core.ports import Epoch, Request

@@ -178,13 +178,13 @@ async def replace_copies(
         lacking := [name for name in wanting(files, inventory, usable, topology) if inventory.of(name)]
     ):
         return False
-    keepers, copies = placement.keepers(usable, known, topology), placement.copy_count(usable)
+    replica_holders, copies = placement.replica_holders(usable, known, topology), placement.copy_count(usable)
 
     async def mend(turn: int, name: str) -> None:
         kept = list(filter(inventory.is_usable, inventory.of(name)))
         start, source = turn % len(usable), inventory.source(name, files[name])
         nearby = [*filter(inventory.is_usable, (homes or {}).get(name, ()))]
-        nearby += keepers[kept[0].id] if kept else []
+        nearby += replica_holders[kept[0].id] if kept else []
         nodes = targets(kept, [*nearby, *usable[start:], *usable[:start]], copies, topology)
         for target in itertools.islice(nodes, MOST_TARGETS):
             if await copy_to(caller, target, source, sound):

@@ -24,7 +24,7 @@ class Located(msgspec.Struct, frozen=True, array_like=True):
     """Of each address, if any is declared."""
 
 
-class Keeper(msgspec.Struct, frozen=True, array_like=True):
+class ReplicaHolder(msgspec.Struct, frozen=True, array_like=True):
     """A node that is asked to keep a copy."""
 
     id: str
@@ -33,7 +33,7 @@ class Keeper(msgspec.Struct, frozen=True, array_like=True):
     zone: str
 
     @classmethod
-    def of(cls, member: Member) -> "Keeper":
+    def of(cls, member: Member) -> "ReplicaHolder":
         return cls(member.id, member.incarnation, member.address, member.zone)
 
 
@@ -121,13 +121,15 @@ class AwaitCopies(Request[list[str]], frozen=True):
 
     paths: tuple[str, ...]
     at_once: bool = False
-    """Answer now, with the ids of the keepers that have yet to confirm one."""
+    """Answer now, with the ids of the replica holders that have yet to confirm one."""
 
 
 class CountCopies(Request[dict[str, dict[str, bool | None]]], frozen=True):
-    """For the files that the node has lately saved in these folders: whether each keeper has taken its copy.
+    """For the files that the node has lately saved in these folders: whether each replica holder has taken
+    its copy.
 
-    None is for one that is still on its way after `within_s`. A keeper that was out of reach is left out.
+    None is for one that is still on its way after `within_s`. A replica holder that was out of reach is left
+    out.
     """
 
     paths: tuple[str, ...]

@@ -1,4 +1,4 @@
-"""Writing a file to its keepers, and the moment at which it counts as saved."""
+"""Writing a file to its replica holders, and the moment at which it counts as saved."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.tasks import Scope, Signal, beside, every, now
 from elastic_cp.protocol.core.zones import Zoned, only_zone
-from elastic_cp.protocol.storage.messages import Keeper
+from elastic_cp.protocol.storage.messages import ReplicaHolder
 
 SAVED_AT_COPIES = 2
 SLOW_COPY_S = 1.0
@@ -15,27 +15,27 @@ SLOWER = 4.0
 """A slow disk takes so many times as long as the first copy. If all are busy, more copies do not help."""
 
 
-def is_saved(holders: Collection[Zoned], keepers: Collection[Zoned]) -> bool:
-    """On two machines, which share a zone only if all the keepers do."""
-    return len(holders) >= SAVED_AT_COPIES and only_zone(holders) == only_zone(keepers)
+def is_saved(holders: Collection[Zoned], replica_holders: Collection[Zoned]) -> bool:
+    """On two machines, which share a zone only if all the replica holders do."""
+    return len(holders) >= SAVED_AT_COPIES and only_zone(holders) == only_zone(replica_holders)
 
 
 async def replicate(
-    put: Callable[[Keeper], Awaitable[None]],
-    keepers: Sequence[Keeper],
+    put: Callable[[ReplicaHolder], Awaitable[None]],
+    replica_holders: Sequence[ReplicaHolder],
     copies: int,
     scope: Scope,
-    writing_s: Callable[[Keeper], Awaitable[float]] | None = None,
+    writing_s: Callable[[ReplicaHolder], Awaitable[float]] | None = None,
 ) -> tuple[str, ...]:
     """Starts `copies` copies, and returns the holders once the file is saved. The rest follow within `scope`.
 
-    Keepers must be on different machines. One that fails is replaced by the next: the next in another zone,
-    if the other copies share one. One more is asked if the file waits only for slow disks. `writing_s` says
-    for how long a keeper's has been at one write.
+    Replica holders must be on different machines. One that fails is replaced by the next: the next in another
+    zone, if the other copies share one. One more is asked if the file waits only for slow disks. `writing_s`
+    says for how long a replica holder's has been at one write.
     """
-    waiting = list(keepers)
-    chosen: list[Keeper] = []
-    holders: list[Keeper] = []
+    waiting = list(replica_holders)
+    chosen: list[ReplicaHolder] = []
+    holders: list[ReplicaHolder] = []
     failures: list[str] = []
     changed = Signal()
     busy = copies
@@ -45,23 +45,25 @@ async def replicate(
         try:
             while waiting:
                 shared = only_zone(chosen)
-                keeper = next((each for each in waiting if shared and each.zone != shared), waiting[0])
-                waiting.remove(keeper)
-                chosen.append(keeper)
+                replica_holder = next(
+                    (each for each in waiting if shared and each.zone != shared), waiting[0]
+                )
+                waiting.remove(replica_holder)
+                chosen.append(replica_holder)
                 try:
-                    await put(keeper)
+                    await put(replica_holder)
                 except (Refused, Unreachable) as error:
-                    chosen.remove(keeper)
-                    failures.append(f"{keeper.id}: {error}")
+                    chosen.remove(replica_holder)
+                    failures.append(f"{replica_holder.id}: {error}")
                 else:
-                    holders.append(keeper)
+                    holders.append(replica_holder)
                     return
         finally:
             busy -= 1
             changed.notify()
 
-    def would_save(keeper: Keeper) -> bool:
-        return keeper not in holders and is_saved([*holders, keeper], keepers)
+    def would_save(replica_holder: ReplicaHolder) -> bool:
+        return replica_holder not in holders and is_saved([*holders, replica_holder], replica_holders)
 
     async def go_round_slow_disks() -> None:
         nonlocal busy
@@ -78,8 +80,8 @@ async def replicate(
 
     tasks = [scope.spawn(make_copy()) for _ in range(copies)]
     with beside(go_round_slow_disks()):
-        await changed.until(lambda: is_saved(holders, keepers) or not busy)
-    if not is_saved(holders, keepers):
+        await changed.until(lambda: is_saved(holders, replica_holders) or not busy)
+    if not is_saved(holders, replica_holders):
         for task in tasks:
             if task.done() and not task.cancelled():
                 task.result()  # A bug must not pass for a full disk, which is waited out.

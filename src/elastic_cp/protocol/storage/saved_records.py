@@ -13,7 +13,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import packing, placement, registry
+from elastic_cp.protocol.core import placement, registry, stored_format
 from elastic_cp.protocol.core.backup_folders import RECORDS
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.peers import Caller, ask
@@ -70,9 +70,9 @@ async def save(caller: Caller, record: DatasetRecord, copies: Copies, usable: Se
     """Returns how many nodes have it. Full disks must not hold up the sweep that would empty them."""
     kept = [node for node in usable if any(is_of(name, record) for name in copies.get(node, ()))]
     nodes = targets(kept, usable, placement.copy_count(usable), Topology(usable))
-    encoded = functools.cache(lambda: packing.as_array(registry.encode(record)))
+    encoded = functools.cache(lambda: stored_format.as_array(registry.encode(record)))
     for node in itertools.islice(nodes, MOST_TRIES if record.exists else 0):
-        checksum = packing.checksum(encoded())
+        checksum = stored_format.checksum(encoded())
         name = f"{record.id}/{RECORDS}/{_stem(record.version, record.changes[-1].job)}-{checksum:x}"
         with contextlib.suppress(Refused, Unreachable, TimeoutError):
             async with asyncio.timeout(TIMEOUT_S):

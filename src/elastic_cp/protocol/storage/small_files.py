@@ -1,17 +1,17 @@
-"""Saving and reading one small file by itself, outside of any epoch's keepers."""
+"""Saving and reading one small file by itself, outside of any epoch's replica holders."""
 
 import zlib
 from collections.abc import Sequence
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.core import placement, stored_format
 from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope, every, first_found
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.storage.messages import Get, Keeper, Put
+from elastic_cp.protocol.storage.messages import Get, Put, ReplicaHolder
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
 
 PROBE_S = 2.0
@@ -21,22 +21,30 @@ async def save(
     caller: Caller, members: Membership, name: str, data: Array, *, one_will_do: bool = False
 ) -> Stored:
     """For the leader. Returns once the file is durable on two machines, and the repair makes a third copy."""
-    usable, checksum = placement.spread(members.usable()), packing.checksum(data)
+    usable, checksum = placement.spread(members.usable()), stored_format.checksum(data)
     turn = zlib.crc32(name.partition("/")[0].encode()) % max(1, len(usable))
-    own = [each for node in usable[turn : turn + 1] for each in (node, *placement.keepers(usable)[node.id])]
+    own = [
+        each
+        for node in usable[turn : turn + 1]
+        for each in (node, *placement.replica_holders(usable)[node.id])
+    ]
     by_machine: dict[str, Member] = {}
     for node in (*own, *usable):
         by_machine.setdefault(node.machine, node)
-    nodes, holders, scope = {Keeper.of(node): node for node in by_machine.values()}, list[str](), Scope()
+    nodes, holders, scope = (
+        {ReplicaHolder.of(node): node for node in by_machine.values()},
+        list[str](),
+        Scope(),
+    )
 
-    async def send(keeper: Keeper) -> bool:
-        await caller.call(keeper.address, Put(keeper.incarnation, name, checksum, data))
+    async def send(replica_holder: ReplicaHolder) -> bool:
+        await caller.call(replica_holder.address, Put(replica_holder.incarnation, name, checksum, data))
         return True
 
-    async def put(keeper: Keeper) -> None:
-        if not await members.while_alive(nodes[keeper], send(keeper)):
+    async def put(replica_holder: ReplicaHolder) -> None:
+        if not await members.while_alive(nodes[replica_holder], send(replica_holder)):
             raise Unreachable("no answer")
-        holders.append(keeper.id)
+        holders.append(replica_holder.id)
 
     try:
         while True:
@@ -66,7 +74,7 @@ async def read(
 
     async def get(node: Member) -> Array | None:
         data = await ask(caller, node.address, Get(name, stored.checksum), timeout_s)
-        return data if data is not None and packing.checksum(data) == stored.checksum else None
+        return data if data is not None and stored_format.checksum(data) == stored.checksum else None
 
     for are_holders in (True, False):
         asked = [node for node in nodes if (node.id in stored.holders) == are_holders]

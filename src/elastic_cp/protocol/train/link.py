@@ -20,7 +20,7 @@ from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.session import KeptRows, Session
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.announcing import announce
+from elastic_cp.protocol.train.announcements import announce
 from elastic_cp.protocol.train.owner import Part, Rows
 
 
@@ -149,6 +149,6 @@ class Link:
 
 
 def _are_of_one_step(snapshot: bytes, other: bytes | None) -> bool:
-    """A new deal numbers the exchanges anew."""
+    """A new assignment numbers the exchanges anew."""
     one, *others = (replace(m.Snapshot.unpacked(each), sequences=()) for each in (snapshot, other) if each)
     return others == [one]

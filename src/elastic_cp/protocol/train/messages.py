@@ -12,7 +12,7 @@ from elastic_cp.model.paging.paged import part
 from elastic_cp.model.prediction.held_out import HoldingOut
 from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
@@ -38,11 +38,11 @@ class Snapshot(msgspec.Struct, frozen=True):
 
     def packed(self) -> bytes:
         """Every worker gets it at every step, and most of the sequence numbers are equal."""
-        return packing.pack(self).tobytes()
+        return stored_format.pack(self).tobytes()
 
     @classmethod
     def unpacked(cls, data: bytes) -> "Snapshot":
-        return packing.unpack(packing.as_array(data), cls)
+        return stored_format.unpack(stored_format.as_array(data), cls)
 
 
 class RecallSnapshot(Request[bytes], frozen=True):
@@ -94,8 +94,8 @@ class ShardOrder(msgspec.Struct, frozen=True):
     """The part of them that is wanted."""
 
 
-class DealtOrder(msgspec.Struct, frozen=True):
-    """The private rows of a block that was joined from ranges. See `dealing/deal.py`."""
+class AssignmentOrder(msgspec.Struct, frozen=True):
+    """The private rows of a block that was joined from ranges. See `assignment/range_assignment.py`."""
 
     shard: int
     sequence: int
@@ -116,7 +116,7 @@ class Serve(Request[None], frozen=True):
     warm_start: Located | None
     dictionaries: tuple[Located, ...] = ()
     """Of every mode but the slice mode, if the rows of `warm_start` have another job's labels."""
-    dealt: DealtOrder | None = None
+    assigned: AssignmentOrder | None = None
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):

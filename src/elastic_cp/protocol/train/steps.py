@@ -28,7 +28,7 @@ from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.resuming import Start
+from elastic_cp.protocol.train.live_center import Start
 from elastic_cp.protocol.train.routes import Routes
 
 _Calls: TypeAlias = list[tuple[Member, m.Apply | m.Hurry]]

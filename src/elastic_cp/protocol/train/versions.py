@@ -23,12 +23,12 @@ from msgspec.structs import replace
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.model.prediction.interval import interval
 from elastic_cp.model.scoring.objective import CLEARLY_WORSE, is_clearly_short
-from elastic_cp.protocol.core import packing, placement
+from elastic_cp.protocol.assignment.range_assignment import Assignment, is_scored_whole
+from elastic_cp.protocol.core import placement, stored_format
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.tasks import Signal, abandon, beside, every, first, now
-from elastic_cp.protocol.dealing.deal import Deal, is_scored_whole
 from elastic_cp.protocol.epochs import durability, thin_links
 from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
 from elastic_cp.protocol.epochs.messages import Confirm, GetRoom
@@ -36,8 +36,8 @@ from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.storage.replication import SLOW_COPY_S
+from elastic_cp.protocol.train import epoch_start, predictive_scores, ranks, whole_scores
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train import predicting, ranks, restoring, whole_scores
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
 FIRST_SAVE_AFTER_S = 0.5
@@ -60,7 +60,7 @@ SAME_REST = 0.005
 """Objectives within this part of the gain on the null model belong to one optimum. "Converged" allows 1%."""
 NOISE_IN_STANDARD_ERRORS = 2.0
 MOST_SECOND_TRIES = 2
-"""Counted with the setbacks. After so many, a fit that rests clearly below its best is stopped."""
+"""Counted with the setbacks. After so many, a fit that converges clearly below its best is stopped."""
 
 WRITING = (m.SaveShards, Confirm)
 SCORING = (m.ScoreBlock, m.CrossValidate, m.FitAfresh)
@@ -77,9 +77,14 @@ class Outdone(Exception):
 
 class Versions:
     def __init__(
-        self, view: View, layout: Layout, steps: Steps, earned: State | None = None, deal: Deal | None = None
+        self,
+        view: View,
+        layout: Layout,
+        steps: Steps,
+        earned: State | None = None,
+        assignment: Assignment | None = None,
     ) -> None:
-        self._earned, self._deal = earned, deal
+        self._earned, self._assignment = earned, assignment
         self._view = view
         self._layout = layout
         self._steps = steps
@@ -124,46 +129,56 @@ class Versions:
             look_at_s, has_had_time = spent_s + SLOWEST_SAVE_BASE_S, own_s >= allowed_s
             late = await view.laggards(WRITING + SCORING if has_had_time else WRITING)
             slow = sorted(set(await every(self._holding_up(machine, pin) for machine in late)))
-            slow = slow or sorted({keeper.machine for keeper in await self._awaited(view.owners, pin)})
+            slow = slow or sorted(
+                {replica_holder.machine for replica_holder in await self._awaited(view.owners, pin)}
+            )
             if slow or (has_had_time and not self._overdue):
                 self._overdue = _too_long(slow)
 
     async def _name_holders(self, pin: Pin) -> Never:
-        """A copy may only be slow, which is no stall. But then its keeper's disk can tell its room."""
+        """A copy may only be slow, which is no stall.
+
+        But then its replica holder's disk can tell its room.
+        """
         view, began, slow = self._view, now(), list[str]()
         try:
             while True:
                 await asyncio.sleep(SLOW_COPY_S)
-                keepers = await self._awaited(view.owners, pin)
-                await every(ask(view.down, each.address, GetRoom(), REPEATED_ANSWER_S) for each in keepers)
-                before, slow = slow, sorted({each.machine for each in keepers})
+                replica_holders = await self._awaited(view.owners, pin)
+                await every(
+                    ask(view.down, each.address, GetRoom(), REPEATED_ANSWER_S) for each in replica_holders
+                )
+                before, slow = slow, sorted({each.machine for each in replica_holders})
                 if now() - began < SLOW_HOLDER_S:
                     continue
-                self._hung = await view.with_silent_disks(keepers)
+                self._hung = await view.with_silent_disks(replica_holders)
                 if len(slow) == 1 and slow == before and not (self._hung or view.obstacle):
                     await view.say_once(f"a save is waiting for {slow[0]}, which is slow to take its copy")
         finally:
             self._hung = []
 
     async def _awaited(self, senders: Iterable[Member], pin: Pin) -> list[Member]:
-        """The keepers to which their copies are on the way."""
+        """The replica holders to which their copies are on the way."""
         view, asking = self._view, AwaitCopies((self._path(pin),), at_once=True)
         answers = await every(
             ask(view.down, node.address, asking, REPEATED_ANSWER_S) for node in dict.fromkeys(senders)
         )
         return [
-            view.by_id[keeper] for keeper in sorted({keeper for each in answers for keeper in each or ()})
+            view.by_id[replica_holder]
+            for replica_holder in sorted(
+                {replica_holder for each in answers for replica_holder in each or ()}
+            )
         ]
 
     async def _holding_up(self, machine: str, pin: Pin) -> str:
         """The late machine itself, unless it only waits for its copies in another zone."""
         nodes = [node for node in self._view.members if node.machine == machine]
         awaited = await self._awaited(nodes, pin)
-        is_one = len({keeper.machine for keeper in awaited}) == 1
+        is_one = len({replica_holder.machine for replica_holder in awaited}) == 1
         return awaited[0].machine if is_one and awaited[0].zone != nodes[0].zone else machine
 
     def _path(self, pin: Pin) -> str:
-        return packing.folder_path(self._view.epoch, pin.step, "version")
+        return stored_format.folder_path(self._view.epoch, pin.step, "version")
 
     async def run(self) -> None:
         """Returns when the final version is committed."""
@@ -229,7 +244,7 @@ class Versions:
                 raise Diverged
             shards = view.folder(path, [saved.stored])
             is_final = pin.verdict in FINAL_STATES
-            validated = await predicting.terms(view, layout, pin.step, sums, is_final, scoring)
+            validated = await predictive_scores.terms(view, layout, pin.step, sums, is_final, scoring)
             score = await scoring
         finally:
             abandon(scoring)
@@ -286,8 +301,8 @@ class Versions:
 
     async def _score(self, pin: Pin) -> Score:
         view = self._view
-        if self._deal and is_scored_whole(self._layout):
-            return await whole_scores.score(view, self._deal, pin)
+        if self._assignment and is_scored_whole(self._layout):
+            return await whole_scores.score(view, self._assignment, pin)
         return await view.total(
             [
                 (node, m.ScoreBlock(view.epoch, pin.step, block, block in pin.named))
@@ -301,7 +316,7 @@ class Versions:
         state, best = self._earned or FINAL_STATES[verdict], record.best
         if best is None or _objective(manifest) <= _objective(best):
             return await self._commit(manifest, state)
-        if await restoring.is_given_up(self._view, best):
+        if await epoch_start.is_given_up(self._view, best):
             await self._note(f"the fit came to rest below version {best.version}, which no live node has")
             return await self._commit(manifest, "stopped")
         again = replace(

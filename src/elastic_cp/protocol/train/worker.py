@@ -16,7 +16,7 @@ from elastic_cp.protocol.epochs.session import KeptRows, Session
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Rows, in_memory
-from elastic_cp.protocol.train.predicting import stopped_after
+from elastic_cp.protocol.train.predictive_scores import stopped_after
 
 
 class Working:
@@ -88,7 +88,7 @@ class Working:
 
     def _kept(self, block: int) -> KeptRows:
         if block not in self._session.kept:
-            raise Refused("stale", f"the rows of block {block} have been dealt anew")
+            raise Refused("stale", f"the rows of block {block} have been assigned anew")
         return self._session.kept[block]
 
     async def _refit(self, work: m.Work, replica: Replica, factors: list[Array]) -> list[Array]:

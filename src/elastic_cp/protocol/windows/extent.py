@@ -14,7 +14,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.datasets import Change, TileFile
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.stored.columns import week_of
-from elastic_cp.tensor.stored.rewriting import FILE_BYTES
+from elastic_cp.tensor.stored.range_rewrite import FILE_BYTES
 from elastic_cp.tensor.stored.rows import HASHES
 
 MOST_RANGES = 256

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.windows.parts import span_of_index
@@ -28,7 +28,7 @@ def local_codes(
         try:
             with open(path, "rb") as file:
                 file.seek(span.offset)
-                data = packing.as_array(file.read(sum(span.sizes)))
+                data = stored_format.as_array(file.read(sum(span.sizes)))
         except OSError as error:
             raise Refused(
                 "missing", f"a copy of {tiles.file.name} cannot be read: {error.strerror}"

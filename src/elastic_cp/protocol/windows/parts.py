@@ -12,18 +12,25 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, SpillError, Writer
-from elastic_cp.protocol.core import packing
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Refused, Request
 from elastic_cp.protocol.core.tasks import every, few_at_a_time
-from elastic_cp.protocol.storage.fetching import Fetch
 from elastic_cp.protocol.storage.messages import Get, Located
+from elastic_cp.protocol.storage.retrieval import Fetch
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows.shared import SharedWindows
 from elastic_cp.tensor.stored import long_keys
 from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
-from elastic_cp.tensor.stored.reading import NO_ROWS, OpenFile, Portion, Section, SpilledParts, unpacked_heads
+from elastic_cp.tensor.stored.file_reader import (
+    NO_ROWS,
+    OpenFile,
+    Portion,
+    Section,
+    SpilledParts,
+    unpacked_heads,
+)
 
 PORTION_ROWS = 8_000_000
 """Of all files together, that are read at a time."""
@@ -74,7 +81,7 @@ class Parts:
         span, size = request.span, sum(request.span.sizes)
         with contextlib.suppress(OSError):
             found = await self._host.disk.read(request.name, span.offset, size)
-            if found is not None and await self._matches(span, data := packing.as_array(found)):
+            if found is not None and await self._matches(span, data := stored_format.as_array(found)):
                 return data
         # The store notes a damaged or unreadable copy, so that it is replaced.
         return (await self._store.get(Get(request.name, request.checksum)))[span.offset :][:size]

@@ -18,7 +18,7 @@ from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.paging.pool import Claim, Pool
 from elastic_cp.protocol.core.ports import Host
 from elastic_cp.protocol.core.tasks import now
-from elastic_cp.tensor.blocks.opening import Opened
+from elastic_cp.tensor.blocks.tile_opener import Opened
 from elastic_cp.tensor.scatter.receipts import Unsent
 
 KEPT_S = 600.0

@@ -12,7 +12,7 @@ LOOK_EVERY_S = 5.0
 
 async def until_complete(view: View) -> None:
     """The dataset's repair makes them. Nothing is asked if the epoch has already found enough."""
-    members, copies = view.cluster.members, placement.copy_count(view.share.keepers)
+    members, copies = view.cluster.members, placement.copy_count(view.share.replica_holders)
 
     async def wanting(names: list[str], found: Inventory) -> list[str]:
         alive = set(members.alive())

@@ -16,9 +16,9 @@ from elastic_cp.protocol.epochs.view import Superseded, View
 from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.protocol.windows import ranges, sizing
+from elastic_cp.protocol.windows import ranges, size_estimate
 from elastic_cp.tensor.days.calendar import date_of, day_of
-from elastic_cp.tensor.input.columns import dating
+from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import precedence, schemas, unstored
@@ -55,9 +55,9 @@ def window_of(
         schema = schemas.for_job(name, read.schema, replace(options, unknown=None))
     else:
         schema = schemas.for_job(name, read.schema, options)
-        dating.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
-    if is_fit and dating.looks_at_unfitted(schema, replace(given, dated_by=options.dated_by)):
-        schema = dating.with_unfitted(schema, read.schema)
+        date_column.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
+    if is_fit and date_column.looks_at_unfitted(schema, replace(given, dated_by=options.dated_by)):
+        schema = date_column.with_unfitted(schema, read.schema)
     margin = options.day_starts_s != read.options.day_starts_s
     first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
     by_week = _dated_column(schema) in (None, _dated_column(read.schema))
@@ -133,9 +133,9 @@ async def job_inputs(view: View) -> Inputs:
         )
         view.spec = traces.having_read(writer.record, view.spec, dataset.version)
         await complete_options(view, options, dataset.options)
-        share = await sizing.kept_share(view, dataset, found, lambda: _located(view, found))
+        share = await size_estimate.kept_share(view, dataset, found, lambda: _located(view, found))
         read = found.dataset and replace(found.dataset, epoch=pin.epoch)
-        inputs = await fix(view, sizing.scaled(found.sources, share), found.schema, read)
+        inputs = await fix(view, size_estimate.scaled(found.sources, share), found.schema, read)
     if not inputs.sources:  # The job has been deleted.
         raise Superseded
     return await _located(view, inputs)

@@ -13,9 +13,9 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.paged import is_lost, pieces_of
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
-from elastic_cp.tensor.blocks.opening import BlockOpener, KeyOpener, Opened, Tally
-from elastic_cp.tensor.blocks.renumbering import renumbered
+from elastic_cp.tensor.blocks.row_numbers import renumbered
 from elastic_cp.tensor.blocks.settled import Settled
+from elastic_cp.tensor.blocks.tile_opener import BlockOpener, KeyOpener, Opened, Tally
 from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer
 from elastic_cp.tensor.labelling.labels import Labels
@@ -26,7 +26,7 @@ from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.sums.tables import Sums
 from elastic_cp.tensor.tiles.lanes import Lanes
 from elastic_cp.tensor.tiles.long_keys import LanesWithLongKeys
-from elastic_cp.tensor.tiles.waiting import Bucket, WaitingTiles
+from elastic_cp.tensor.tiles.tile_buffer import Bucket, WaitingTiles
 
 TILING_ROW_BYTES = 40
 """While a lane becomes a tile: the scratch memory, the tile and its page."""

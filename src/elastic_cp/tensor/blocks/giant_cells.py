@@ -9,10 +9,10 @@ from elastic_cp.model.paging.pool import Pool
 from elastic_cp.tensor.bindings import PADDING_BYTES
 from elastic_cp.tensor.empty_cells import IS_VOID
 from elastic_cp.tensor.labelling.labels import offsets_of
-from elastic_cp.tensor.tiles import dealing
-from elastic_cp.tensor.tiles.dealing import ByRow, Field
+from elastic_cp.tensor.tiles import bucket_parts
+from elastic_cp.tensor.tiles.bucket_parts import ByRow, Field
 from elastic_cp.tensor.tiles.tile import Tile
-from elastic_cp.tensor.tiles.waiting import Bucket
+from elastic_cp.tensor.tiles.tile_buffer import Bucket
 from elastic_cp.tensor.values import VALUE_TYPES
 
 VALUE, VOID, PIECE, ROW = range(4)
@@ -32,7 +32,7 @@ class GiantCell:
         def bits_of(tile: Tile) -> Callable[[Array, Field], Array]:
             return lambda _, field: _values(tile, field).view(np.uint64)
 
-        cuts = dealing.cuts(self._tiles, bits_of, self._parts, self._at_once)
+        cuts = bucket_parts.cuts(self._tiles, bits_of, self._parts, self._at_once)
 
         def part_of(tile: Tile) -> Callable[[Array, Field], Array]:
             return lambda places, field: np.where(
@@ -56,7 +56,7 @@ class GiantCell:
             return lambda _, field: np.stack(list(map(field, [PIECE, *compared])))
 
         equal_rows = self.rows
-        for columns, counts in self._distinct(dealing.by_hash(compared, self._parts), columns_of):
+        for columns, counts in self._distinct(bucket_parts.by_hash(compared, self._parts), columns_of):
             pieces, groups = columns[0], np.cumsum(_are_first(columns[1:]))
             equal_rows -= int(groups[-1])
             np.add.at(with_equals, pieces, counts * (np.bincount(groups, counts) > 1)[groups])
@@ -92,7 +92,7 @@ class GiantCell:
             yield numbers[(numbers != 0) & (numbers != IS_VOID)]
 
     def as_one_row(self, value: float) -> Tile:
-        tile = next(dealing.pieces(next(iter(self._tiles)), self._at_once))
+        tile = next(bucket_parts.pieces(next(iter(self._tiles)), self._at_once))
         ranges, fields = tile.ranges.copy(), range(tile.ranges[0])
         (first,) = self._numbers([tile], lambda _: lambda _, field: np.array([field(at)[0] for at in fields]))
         ranges[2 : 2 + 2 * len(fields)] = np.repeat(first, 2)
@@ -105,13 +105,15 @@ class GiantCell:
         return np.asarray(field(VOID) * self._has_void == 0)
 
     def _numbers(self, tiles: Iterable[Tile], by_row: ByRow) -> Iterator[Array]:
-        return (own for tile in tiles for own in dealing.numbers(tile, by_row, self._at_once))
+        return (own for tile in tiles for own in bucket_parts.numbers(tile, by_row, self._at_once))
 
     def _distinct(self, part_of: ByRow, columns_of: ByRow) -> Iterator[tuple[Array, Array]]:
         """For each part, its distinct rows, sorted from the last column on, and how often each comes."""
-        for part in dealing.dealt(self._tiles, part_of, self._parts, self._at_once, self._pool):
+        for part in bucket_parts.partitioned(self._tiles, part_of, self._parts, self._at_once, self._pool):
             found: list[tuple[Array, Array]] = []
-            runs = (own for tile in part for own in dealing.numbers(tile, columns_of, 1 + self._at_once // 4))
+            runs = (
+                own for tile in part for own in bucket_parts.numbers(tile, columns_of, 1 + self._at_once // 4)
+            )
             for own in map(np.atleast_2d, runs):
                 found.append((own, np.ones(own.shape[1], np.int64)))
                 if sum(len(counts) for _, counts in found[1:]) >= self._at_once / 2:

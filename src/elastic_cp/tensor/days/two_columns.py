@@ -9,7 +9,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, DAYS_A_WEEK, PARTS_OF_A_DAY, DayHours
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
-from elastic_cp.tensor.input.columns.dating import other_times
+from elastic_cp.tensor.input.columns.date_column import other_times
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import NO_MODE, InputOptions, Mode, Schema, Seen

@@ -12,8 +12,8 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.closed_dates import missing_days
 from elastic_cp.tensor.days.counts import DayCounts
+from elastic_cp.tensor.input.batch_reader import Piece
 from elastic_cp.tensor.input.inspection import Census, FileFacts, Inspection, ModeFacts
-from elastic_cp.tensor.input.reading import Piece
 from elastic_cp.tensor.source import Batch, InputOptions, Schema, Seen
 from elastic_cp.tensor.stored.batches import ALL_HASHES
 from elastic_cp.tensor.stored.columns import Holding

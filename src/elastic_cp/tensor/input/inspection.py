@@ -24,13 +24,13 @@ from elastic_cp.tensor.days.closed_dates import missing_days, require_dates
 from elastic_cp.tensor.days.hours import hours_of_batch
 from elastic_cp.tensor.input import files as input_files
 from elastic_cp.tensor.input import manifests
-from elastic_cp.tensor.input.columns.dating import require_one_period
-from elastic_cp.tensor.input.reading import (
+from elastic_cp.tensor.input.batch_reader import (
     Map,
     Piece,
     read_schemas,
 )
-from elastic_cp.tensor.input.unknown.matching import masked_modes
+from elastic_cp.tensor.input.columns.date_column import require_one_period
+from elastic_cp.tensor.input.unknown.mode_match import masked_modes
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.labelling.pairs import refuse_pairs
 from elastic_cp.tensor.layout import needs

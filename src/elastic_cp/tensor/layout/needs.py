@@ -9,7 +9,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring import zeros
-from elastic_cp.model.search import grouping, samples
+from elastic_cp.model.search import row_groups, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import Survey
@@ -215,7 +215,7 @@ def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes
     if not loss_named(settings.loss).signed:
         longest = max(size for mode, size in enumerate(shape) if mode != grid.slice_mode)
         # Rows are grouped before a trial has made its copies.
-        rows = max(SEARCH_COPIES[1] * row_bytes * shared_rows, grouping.BYTES_PER_ROW * longest)
+        rows = max(SEARCH_COPIES[1] * row_bytes * shared_rows, row_groups.BYTES_PER_ROW * longest)
         return 2 * (training + validation) * entry_bytes + rows + LABEL_BYTES * shared_rows + work
     # Least squares grows twice the rank. It has its samples in 32 bits too, and one sorted by every mode.
     held = (training + validation) * entry_bytes + (len(shape) * training + validation) * 4 * len(shape)

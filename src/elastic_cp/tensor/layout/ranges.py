@@ -1,4 +1,4 @@
-"""Ranges of the blocks' slices, and how they are dealt among nodes. Pure functions."""
+"""Ranges of the blocks' slices, and how they are assigned among nodes. Pure functions."""
 
 import itertools
 from collections import defaultdict
@@ -95,22 +95,22 @@ class Stock:
         return taken
 
 
-def deal(
+def assignment(
     sizes: Sequence[int], speeds: Mapping[T, float], held: Mapping[T, Sequence[Range]]
 ) -> dict[T, tuple[Range, ...]]:
     """Each slice of blocks of these sizes goes to one node. Nodes keep what they hold, as far as they can."""
     stock, per_speed = Stock.of_blocks(sizes), sum(sizes) / sum(speeds.values())
-    dealt: dict[T, list[Range]] = {node: [] for node in speeds}
+    assigned: dict[T, list[Range]] = {node: [] for node in speeds}
 
     def lack(node: T) -> float:
-        return speeds[node] * per_speed - size_of(dealt[node])
+        return speeds[node] * per_speed - size_of(assigned[node])
 
     def serve(node: T, offered: list[Range]) -> None:
         slack = SLACK * speeds[node] * per_speed
         wanted = int(max(lack(node), slack)) + 1
         ends = itertools.accumulate(each.size for each in offered)
         seam = next((end for end in ends if end >= wanted), wanted)
-        dealt[node] += stock.take(offered, seam if seam <= lack(node) + slack else wanted)
+        assigned[node] += stock.take(offered, seam if seam <= lack(node) + slack else wanted)
 
     for node in sorted(speeds, key=lambda node: size_of(held.get(node, ()))):
         serve(node, stock.within(held.get(node, ())))
@@ -118,4 +118,4 @@ def deal(
         if not (left := stock.left()):
             break
         serve(node, sorted(left))
-    return {node: merged(own) for node, own in dealt.items() if own}
+    return {node: merged(own) for node, own in assigned.items() if own}

@@ -22,9 +22,9 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.columns.agreement import without_format
 from elastic_cp.tensor.input.columns.time_spellings import ORDERS, DateOrder
 from elastic_cp.tensor.labelling.labels import offsets_of
-from elastic_cp.tensor.repeats import ids, sharing
+from elastic_cp.tensor.repeats import ids, shared_rows
 from elastic_cp.tensor.repeats.counts import Equals, count_distinct, share_of
-from elastic_cp.tensor.repeats.sharing import DEVIATIONS, SUSPECT_SHARE
+from elastic_cp.tensor.repeats.shared_rows import DEVIATIONS, SUSPECT_SHARE
 from elastic_cp.tensor.repeats.whole_rows import Census, Order, Roles, RowSample, Spread, likely_date_order
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 
@@ -202,17 +202,17 @@ def _refuse_shared(
         )
 
     distinct, numbers, excesses = [np.unique(own.with_values()) for own in samples], list(by_file), {}
-    for one, other in sharing.likest_pairs(distinct):
+    for one, other in shared_rows.likest_pairs(distinct):
         a, b = samples[one], samples[other]
-        share, excesses[numbers[one], numbers[other]] = sharing.copied(a, b, schema, bool(own_ids))
+        share, excesses[numbers[one], numbers[other]] = shared_rows.copied(a, b, schema, bool(own_ids))
         if share:
             apart = sorted(name for name in constant if a.constants[name] != b.constants[name])
             refuse(paths[one], paths[other], share, apart)
     if len(samples) > 2 and excesses and (schema.dated_mode or samples[0].having("times")):
-        one = sharing.most_shared(distinct)
+        one = shared_rows.most_shared(distinct)
         rest = RowSample.union([*samples[:one], *samples[one + 1 :]])
         is_like_one_file = count_distinct(rest.rows) >= ids.NEARLY_UNIQUE * rest.size
-        if is_like_one_file and (share := sharing.copied(samples[one], rest, schema, bool(own_ids))[0]):
+        if is_like_one_file and (share := shared_rows.copied(samples[one], rest, schema, bool(own_ids))[0]):
             refuse(paths[one], "the other files", share)
     for path, own, once in zip(paths, samples, distinct, strict=True) if own_ids and not no_key else ():
         if (share := 1 - len(once) / own.size) > SUSPECT_SHARE:

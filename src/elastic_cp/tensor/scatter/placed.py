@@ -12,7 +12,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.input.reading import Joined
+from elastic_cp.tensor.input.batch_reader import Joined
 from elastic_cp.tensor.labelling.labels import offsets_of
 from elastic_cp.tensor.source import Batch, IncompleteRows
 

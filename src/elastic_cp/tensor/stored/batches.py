@@ -17,7 +17,7 @@ from elastic_cp.tensor.scatter.row_format import Coding
 from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.stored.columns import VALUE, as_values, each
 from elastic_cp.tensor.stored.file_format import HEADS, Index, Span
-from elastic_cp.tensor.stored.reading import Cut, OpenFile, Portion, unpacked_heads
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, Portion, unpacked_heads
 from elastic_cp.tensor.stored.rows import HASHES, prefixes
 from elastic_cp.tensor.stored.window import Question, Window
 

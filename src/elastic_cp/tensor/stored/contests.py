@@ -19,7 +19,7 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.stored.columns import FILE, Column, each
 from elastic_cp.tensor.stored.lost_rows import Hasher, LostRows
-from elastic_cp.tensor.stored.matching import ORIGIN, are_stored, compared_columns, first_equals, without
+from elastic_cp.tensor.stored.row_matcher import ORIGIN, are_stored, compared_columns, first_equals, without
 from elastic_cp.tensor.stored.rows import Rows, prefixes
 
 TABLE_RANK = -1

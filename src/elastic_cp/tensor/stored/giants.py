@@ -1,7 +1,7 @@
 """The rows of a label that has too many to be unpacked at once, as a cash card has.
 
-They are dealt into parts by the columns in which rows are compared, so a row's rivals are all in its part.
-A part that is too large is dealt again, unless copies of a few rows or keys make it so.
+They are partitioned into parts by the columns in which rows are compared, so a row's rivals are all in its
+part. A part that is too large is partitioned again, unless copies of a few rows or keys make it so.
 """
 
 import contextlib
@@ -18,9 +18,9 @@ from elastic_cp.tensor.stored import long_keys
 from elastic_cp.tensor.stored.columns import VALUE, described, pack, unpack, widened
 from elastic_cp.tensor.stored.file_format import Heads
 from elastic_cp.tensor.stored.rows import Rows, prefixes
-from elastic_cp.tensor.tiles import dealing
+from elastic_cp.tensor.tiles import bucket_parts
 from elastic_cp.tensor.tiles.tile import Tile
-from elastic_cp.tensor.tiles.waiting import KEY_BYTES_A_ROW, Bucket, most_opened_rows
+from elastic_cp.tensor.tiles.tile_buffer import KEY_BYTES_A_ROW, Bucket, most_opened_rows
 
 PARTS = 128
 UNPACKED_WEIGHT = 4
@@ -50,11 +50,11 @@ def in_ranges(bucket: Bucket, pool: Pool) -> Iterable[Bucket]:
     # By the middle of its bytes, a label with many gets a range to itself.
     found, parts = np.unique((2 * np.cumsum(sizes) - sizes) // most, return_inverse=True)
 
-    def part_of(tile: Tile) -> Callable[[Array, dealing.Field], Array]:
+    def part_of(tile: Tile) -> Callable[[Array, bucket_parts.Field], Array]:
         own = parts[hashes.searchsorted(prefixes(tile.labels))]
         return lambda places, _: own.take(places)
 
-    return dealing.dealt(bucket, part_of, len(found), most_rows(pool), pool)
+    return bucket_parts.partitioned(bucket, part_of, len(found), most_rows(pool), pool)
 
 
 def _by_hash(sized: Iterable[tuple[Labels, Array]]) -> tuple[Array, Array]:
@@ -89,7 +89,7 @@ class _Packed(msgspec.Struct, array_like=True):
         return Rows(labels, lengths, size, columns, self.value_type, keys)
 
 
-class Dealt:
+class Partitioned:
     """Rows that wait on the disk, by part."""
 
     def __init__(self, columns: Sequence[int], pool: Pool, depth: int = 0) -> None:
@@ -131,11 +131,11 @@ class Dealt:
         if waiting:
             yield Rows.union(waiting)
 
-    def again(self, parts: range, most: int) -> "Dealt":
-        dealt = Dealt(self._columns, self._pool, self._depth + 1)
+    def again(self, parts: range, most: int) -> "Partitioned":
+        partitioned = Partitioned(self._columns, self._pool, self._depth + 1)
         for run in self.runs(parts, most):
-            dealt.add(run)
-        return dealt
+            partitioned.add(run)
+        return partitioned
 
     def _unpacked(self, pages: list[Page]) -> list[Rows]:
         return [msgspec.msgpack.decode(own.data, type=_Packed).rows() for own in self._pool.fetch(pages)()]
@@ -146,23 +146,23 @@ def _size(rows: Rows) -> int:
 
 
 class Group(NamedTuple):
-    dealt: tuple[Dealt, Dealt, Dealt]
+    partitioned: tuple[Partitioned, Partitioned, Partitioned]
     """The new rows, their stored rivals, and the rows of the files that are replaced."""
     parts: range
     is_crowded: bool
     """Then it has too many rows to unpack at once, but few that differ."""
 
 
-def groups(dealt: tuple[Dealt, Dealt, Dealt], most: int) -> Iterator[Group]:
+def groups(partitioned: tuple[Partitioned, Partitioned, Partitioned], most: int) -> Iterator[Group]:
     """Each has the same parts of all. The other parts' sizes tell how many rows of a large one differ."""
-    sizes = np.sum([own.sizes for own in dealt], axis=0)
+    sizes = np.sum([own.sizes for own in partitioned], axis=0)
     for parts in _neighbours(sizes.tolist(), most):
         size = int(sizes[parts].sum())
         if size > most and sizes.sum() - size > most * (PARTS - 1):
-            new, stored, replaced = (own.again(parts, most) for own in dealt)
+            new, stored, replaced = (own.again(parts, most) for own in partitioned)
             yield from groups((new, stored, replaced), most)
         else:
-            yield Group(dealt, parts, size > most)
+            yield Group(partitioned, parts, size > most)
 
 
 def _neighbours(sizes: Sequence[int], most: int) -> Iterator[range]:

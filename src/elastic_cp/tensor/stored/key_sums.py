@@ -22,7 +22,7 @@ class Wanted(msgspec.Struct, frozen=True):
 
     cells: int
     share: tuple[int, int] = (0, 1)
-    """One of so many into which all keys are dealt."""
+    """One of so many into which all keys are partitioned."""
     keys: np.ndarray | None = None
     """The rising hashes of the only ones."""
 

@@ -10,8 +10,8 @@ from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import ID_WORDS, RowFormat
 from elastic_cp.tensor.stored.columns import Numbers, columns_of, each
-from elastic_cp.tensor.stored.matching import compared_columns
-from elastic_cp.tensor.stored.reading import Cut
+from elastic_cp.tensor.stored.file_reader import Cut
+from elastic_cp.tensor.stored.row_matcher import compared_columns
 from elastic_cp.tensor.stored.rows import Rows
 
 _BYTES, _UPPER_HEX, _LOWER_HEX, _ALPHABETS = range(4)

@@ -2,7 +2,7 @@
 
 Rules:
 - What decided the stored rows is fixed by the first add. A command that says otherwise is refused.
-- Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/gathering.py`
+- Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/list_union.py`
   applies that to each outage.
 - A result notes which options it only borrowed from its dataset. Another dataset may lack them.
 - A command is read by its own edition of the readers, but labels and keys are spelled as in the first add.
@@ -18,11 +18,11 @@ from msgspec.structs import asdict, replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.days.calendar import PARTS_OF_A_DAY, TIME_PARTS, day_of
-from elastic_cp.tensor.input.columns import dating
-from elastic_cp.tensor.input.unknown import gathering
-from elastic_cp.tensor.input.unknown.matching import matched
+from elastic_cp.tensor.input.columns import date_column
+from elastic_cp.tensor.input.unknown import list_union
+from elastic_cp.tensor.input.unknown.mode_match import matched
 from elastic_cp.tensor.source import BY_ADD, BY_NAME, INSTANT, Filter, InputOptions, Schema, header_digest
-from elastic_cp.tensor.stored import unlisting
+from elastic_cp.tensor.stored import filter_erasure
 from elastic_cp.tensor.stored.schemas import usual_mode
 
 CONSENT = ("allow_overlap",)
@@ -83,7 +83,7 @@ def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema
     """
     if given := options.unknown:
         matched(columns, options)  # A list that no fit could use is refused before it is kept.
-    options = replace(options, unknown=gathering.of_add(stored.unknown, given, columns, options))
+    options = replace(options, unknown=list_union.of_add(stored.unknown, given, columns, options))
     options = replace(options, zone_rules=None)
     consent = {field: getattr(options, field) or getattr(stored, field) for field in CONSENT}
     return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes), **consent)
@@ -110,12 +110,12 @@ def options_of_job(
     theirs = {field: getattr(stored, field) for field in (*_OF_THE_FILES, "emptied")}
     options, applied = replace(_completed(given, stored), **own, **theirs), _filters_of(stored, columns)
     first_day = day_of(before or date.min)
-    unknown = gathering.of_job(name, stored.unknown, given.unknown, columns, options, first_day)
+    unknown = list_union.of_job(name, stored.unknown, given.unknown, columns, options, first_day)
     said = [each for each in given.where if not each.is_of_dataset]
     lists = {each: Filter(name=each[0], keeps=False, listed=each[1]) for each in given.leave_out}
 
     def repeats(own: Filter) -> list[int]:
-        rest = unlisting.without(InputOptions(where=(own,)), stored.unlisted, salt).where
+        rest = filter_erasure.without(InputOptions(where=(own,)), stored.unlisted, salt).where
         return [at for at, each in enumerate(applied) if not each.time_part and is_among(each, rest)]
 
     where = [each for each in said if not repeats(each)]
@@ -181,7 +181,7 @@ def on_the_results_days(given: InputOptions) -> InputOptions:
 
 def _borrowing(given: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
     """Without what another dataset said. Its days stay if this says nothing of them and can go by them."""
-    column = dating.column_called(columns, given.dated_by or "")
+    column = date_column.column_called(columns, given.dated_by or "")
     fitted = {name.partition("+")[0] for name in _by_column(given.modes or ())}
     stays = (
         column and not stored.dated_by and (column == columns.dated_mode or column.source.lower() in fitted)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, text_array
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
-from elastic_cp.tensor.input.columns import dating
+from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.formats.table import Chunk, Table
@@ -148,7 +148,7 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     others = {*columns.unstored, *(mode.source.lower() for mode in columns.modes)}
     others -= {mode.source.lower() for mode in modes}
     schema = Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))
-    return dating.of_job(schema, columns, options)
+    return date_column.of_job(schema, columns, options)
 
 
 class _Sample(Table):

@@ -30,8 +30,8 @@ from elastic_cp.tensor.stored.columns import (
     week_of,
 )
 from elastic_cp.tensor.stored.erasures import Erased
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile
 from elastic_cp.tensor.stored.keys import keys_of
-from elastic_cp.tensor.stored.reading import Cut, OpenFile
 
 
 class Absent(msgspec.Struct, frozen=True):

@@ -20,7 +20,7 @@ from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.empty_cells import IS_VOID, NO_VALUE, SPAN, bit_of
-from elastic_cp.tensor.input.columns import dating, selection
+from elastic_cp.tensor.input.columns import date_column, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling import filtered_users
@@ -38,7 +38,7 @@ from elastic_cp.tensor.stored.columns import (
     stored_form,
     undated_bit,
 )
-from elastic_cp.tensor.stored.reading import Cut, OpenFile, common_codes
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, common_codes
 from elastic_cp.tensor.tiles.tile import Tile
 
 LEFT_OUT = 2**32 - 1
@@ -77,7 +77,7 @@ class Question(msgspec.Struct, frozen=True, dict=True):
     @functools.cached_property
     def rivals(self) -> list[int]:
         """The columns of dates that must agree on which rows are of the period."""
-        modes = dating.dated_columns(self._doubted).values() if self.schema.rival_dates else ()
+        modes = date_column.dated_columns(self._doubted).values() if self.schema.rival_dates else ()
         columns = [column for mode in modes if (column := self.column_of(mode)) is not None]
         if len(columns) < len(modes):
             raise self.doubt()
@@ -98,11 +98,11 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         return [self.column_of(mode) or 0 for mode in (dated, *modes)] if dated and modes else []
 
     def doubt(self) -> InputError:
-        return dating.doubt(self._doubted, self.options)
+        return date_column.doubt(self._doubted, self.options)
 
     @property
     def _doubted(self) -> Schema:
-        return self.schema if dating.dated_columns(self.schema) else self.stored
+        return self.schema if date_column.dated_columns(self.schema) else self.stored
 
     @functools.cached_property
     def read_columns(self) -> list[int]:
@@ -296,7 +296,7 @@ class Window:
         if any(((own != chosen[0]) & is_kept).any() for own in chosen[1:]):
             raise question.doubt()
         for at, mode in zip(question.unfitted[1:], question.schema.unfitted_dates, strict=True):
-            self.seen |= dating.compared(
+            self.seen |= date_column.compared(
                 seconds[question.unfitted[0]][is_kept], mode, seconds[at][is_kept], options
             )
 

@@ -15,7 +15,7 @@ from elastic_cp.tensor.days.calendar import HOURS_A_DAY
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
 from elastic_cp.tensor.input.unknown.declared import WHOLE
-from elastic_cp.tensor.input.unknown.matching import Matched, day_starts_s, matched, modes_of_time, places
+from elastic_cp.tensor.input.unknown.mode_match import Matched, day_starts_s, matched, modes_of_time, places
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, joined

@@ -1,4 +1,4 @@
-/* Non-negative least squares for many rows with one Gram matrix. See solvers/faint.py. */
+/* Non-negative least squares for many rows with one Gram matrix. See solvers/ill_conditioning.py. */
 #include <stdbool.h>
 #include <stdint.h>
 #include <string.h>

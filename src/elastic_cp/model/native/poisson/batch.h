@@ -144,4 +144,4 @@ static TARGET double entropy(const float *first, const float *second, int64_t le
     return sum(terms);
 }
 
-const struct kernel KERNEL = {visit, refit_and_score, likelihood, gauge, hand_in, end_batch, entropy};
+const struct kernel KERNEL = {visit, refit_and_score, likelihood, progress_estimate, hand_in, end_batch, entropy};

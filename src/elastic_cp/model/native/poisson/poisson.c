@@ -94,9 +94,9 @@ double poisson_likelihood(struct state *s, double guard) {
     return sums[0];
 }
 
-void poisson_gauge(struct state *s, int64_t slices, double *losses) {
+void poisson_progress_estimate(struct state *s, int64_t slices, double *losses) {
     double sums[MOST_WIDTH];
-    const struct sweep sweep = over_slices(s, kernel_for(s->lanes)->gauge, &losses, 0, slices);
+    const struct sweep sweep = over_slices(s, kernel_for(s->lanes)->progress_estimate, &losses, 0, slices);
     share_out(s, &sweep, sums);
 }
 

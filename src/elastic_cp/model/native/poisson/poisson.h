@@ -105,7 +105,7 @@ static inline int64_t room_in_counts(const struct state *s) {
 
 /* One instruction set's build of sweep.h and batch.h. */
 struct kernel {
-    work *visit, *refit_and_score, *likelihood, *gauge;
+    work *visit, *refit_and_score, *likelihood, *progress_estimate;
     void (*hand_in)(struct state *), (*end_batch)(struct state *);
     double (*entropy)(const float *first, const float *second, int64_t length);
 };

@@ -429,7 +429,7 @@ INLINE double slice_likelihood(struct state *s, int64_t slice, float guard, int 
 
 /* Fits a slice's row, and returns its loss in mean values: the row's sum and its ridge penalty, less the sum
  * of value * log(model). */
-INLINE double gauge_slice(struct state *s, int64_t slice, int64_t n) {
+INLINE double estimate_slice_progress(struct state *s, int64_t slice, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS], before[MOST_VECTORS], cost = splat(0);
     fit_own_row(s, slice, own, before, n);
@@ -484,13 +484,13 @@ static TARGET void refit_and_score(struct state *s, const void *none, int64_t fi
     }
 }
 
-static TARGET void gauge(struct state *s, const void *details, int64_t first, int64_t end, double *sums) {
+static TARGET void progress_estimate(struct state *s, const void *details, int64_t first, int64_t end, double *sums) {
     (void)sums;
     double *losses = *(double *const *)details;
     switch (s->width / LANES) {
-    case 1: EACH_SLICE losses[slice] = gauge_slice(s, slice, 1); break;
-    case 2: EACH_SLICE losses[slice] = gauge_slice(s, slice, 2); break;
-    case 4: EACH_SLICE losses[slice] = gauge_slice(s, slice, 4); break;
-    default: EACH_SLICE losses[slice] = gauge_slice(s, slice, s->width / LANES);
+    case 1: EACH_SLICE losses[slice] = estimate_slice_progress(s, slice, 1); break;
+    case 2: EACH_SLICE losses[slice] = estimate_slice_progress(s, slice, 2); break;
+    case 4: EACH_SLICE losses[slice] = estimate_slice_progress(s, slice, 4); break;
+    default: EACH_SLICE losses[slice] = estimate_slice_progress(s, slice, s->width / LANES);
     }
 }

@@ -1,4 +1,4 @@
-/* Alternating least squares for each component's heirs; search/sparing.py says what for.
+/* Alternating least squares for each component's heirs; search/removal_costs.py says what for.
  * The systems are so small that a library's solver spends most of its time in being called. */
 #include <stdint.h>
 

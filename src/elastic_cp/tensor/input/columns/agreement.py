@@ -8,7 +8,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.columns import counts, dating, order
+from elastic_cp.tensor.input.columns import counts, date_column, order
 from elastic_cp.tensor.input.columns.doubts import advice, of_price
 from elastic_cp.tensor.input.columns.samples import REPEAT_SHARE
 from elastic_cp.tensor.input.formats import table_suffix
@@ -112,7 +112,7 @@ def merge_schemas(
         dating_column=_merge_mode(named, options) if named else None,
         is_one_table=all(own.is_one_table for _, own in found),
     )
-    return dating.settled(merged, options, is_later=fitted is not None and not is_refit)
+    return date_column.settled(merged, options, is_later=fitted is not None and not is_refit)
 
 
 def _refuse_two_calendars(modes: Sequence[Mode], moved: set[tuple[str, ...]]) -> None:

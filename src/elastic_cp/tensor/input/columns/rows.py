@@ -20,7 +20,7 @@ from elastic_cp.tensor.days import counts, two_columns
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.input import zones
-from elastic_cp.tensor.input.columns import cells, dating, order, samples, selection
+from elastic_cp.tensor.input.columns import cells, date_column, order, samples, selection
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
     HOUR_S,
@@ -209,7 +209,9 @@ class _Rows:
                 seen |= self._days_seen(dated, schema) if schema.dating_column else Seen()
         seen |= self._before_filters()
         seen |= self._filter(schema) if schema.filters and self._count else Seen()
-        self._drop_incomplete(self._columns.keys() - {dating.may_be_empty(schema, options)}, schema.value)
+        self._drop_incomplete(
+            self._columns.keys() - {date_column.may_be_empty(schema, options)}, schema.value
+        )
         lists = (
             name
             for name, listed in options.leave_out
@@ -306,7 +308,7 @@ class _Rows:
         """The columns in which an empty cell drops its row."""
         timed = (mode for mode in (*schema.filters, schema.dating_column) if mode and mode.time_part)
         names = {schema.value, *(name for mode in (*schema.modes, *timed) for name in mode.sources)}
-        return names - {dating.may_be_empty(schema, self._options)}
+        return names - {date_column.may_be_empty(schema, self._options)}
 
     def _filled(self, names: Collection[str | None], value: str | None = None) -> np.ndarray:
         is_filled = np.ones(self._count, np.bool_)
@@ -504,7 +506,7 @@ class _Rows:
         for rival in (mode for mode in schema.modes if mode.name in schema.rival_dates):
             seconds = self._times_or_zeros(replace(rival, time_part="date"))
             if (selection.within_period(seconds, self._options) != is_kept)[seconds != 0].any():
-                raise dating.doubt(schema, self._options)
+                raise date_column.doubt(schema, self._options)
         return is_kept
 
     def _beside(self, dated: Mode, other: Mode) -> Seen:
@@ -512,7 +514,7 @@ class _Rows:
         seconds = alone._times_or_zeros(other)[slice(None) if self._kept is None else self._kept]
         own = self._times(replace(dated, time_part="date"))
         filled = slice(None) if seconds.all() else seconds != 0
-        return dating.compared(own[filled], other, seconds[filled], self._options)
+        return date_column.compared(own[filled], other, seconds[filled], self._options)
 
     def _times_or_zeros(self, mode: Mode) -> np.ndarray:
         """A flawed time is refused later, and only if its row is kept."""
@@ -639,7 +641,7 @@ class _Rows:
         dated = schema.dated_mode or schema.dating_column
         if not (dated and (others := two_columns.compared_times(schema, self._options))):
             return Seen()
-        if name := dating.may_be_empty(schema, self._options):
+        if name := date_column.may_be_empty(schema, self._options):
             empty = cells.missing_cells(self._columns[name], self._options, nan_is_empty=True)
             if empty is not None and empty.any():
                 own = np.zeros(0, np.int64) if empty.all() else self._apart(dated, ~empty)._times(dated)

@@ -14,9 +14,9 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S
+from elastic_cp.tensor.input.unknown.cell_weights import MOST_CELLS, runs
 from elastic_cp.tensor.input.unknown.declared import WHOLE
-from elastic_cp.tensor.input.unknown.folding import MOST_CELLS, runs
-from elastic_cp.tensor.input.unknown.matching import Matched, day_starts_s, matched, modes_of_time, places
+from elastic_cp.tensor.input.unknown.mode_match import Matched, day_starts_s, matched, modes_of_time, places
 from elastic_cp.tensor.source import InputOptions, Schema
 
 _SPANS_S = (60, 300, 600, QUARTER_S, 1800, HOUR_S, DAY_S)

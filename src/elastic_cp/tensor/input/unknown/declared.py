@@ -66,7 +66,7 @@ class Unknown(msgspec.Struct, frozen=True):
     is_handed_on: bool = False
     """From the result of another input, so that it may be out of date."""
     pruned: str = ""
-    """Of a dataset: a sieve of fixed size, in which `gathering.py` marks the outages that drops took out."""
+    """Of a dataset: a sieve of fixed size, in which `list_union.py` marks the outages that drops took out."""
     written_by: tuple[str, ...] = ()
     """Of a command's list: those of its options `date_order` and `time_format` that its times may follow."""
 

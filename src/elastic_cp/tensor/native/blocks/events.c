@@ -8,7 +8,7 @@ enum { MOST_OTHERS = 4, JOINT_BITS = 12 /* Short modes are tallied together, in 
 enum { LABELS_AHEAD = 12 };
 enum { GATHERED, SORTED, BOUNDS, KEYS, TALLIES };
 
-/* These two are mirrored in stored/opening.py. */
+/* These two are mirrored in stored/window_opener.py. */
 typedef struct {
     Packed column;
     const uint32_t *parts; /* for each number its bits of the key, or LEFT_OUT */

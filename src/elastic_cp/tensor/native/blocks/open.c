@@ -6,7 +6,7 @@
 enum { WRITTEN_ROWS = 1 << 10 /* sorted slices are written out while they are in the first-level cache */ };
 enum { GATHERED, SORTED, NEXT, PLACES, MARKS, BUFFERS };
 
-/* Mirrored in blocks/opening.py. */
+/* Mirrored in blocks/tile_opener.py. */
 typedef struct {
     const Ranges *ranges;
     const uint8_t *records;

@@ -14,7 +14,7 @@ typedef enum { ADD_EQUALS, COUNT_EQUALS, KEEP_LAST, LIST_SUPERSEDED } Settling;
 /* The bits of `entries`: a sum that is not 0 becomes 1; a sum of 0 is an entry too. */
 enum { BINARY = 1, WITH_ZEROS = 2 };
 
-/* Mirrored in blocks/opening.py. Outputs are zeroed, or have room for every row with values of any type. */
+/* Mirrored in blocks/tile_opener.py. Outputs are zeroed, or have room for every row with values of any type. */
 typedef struct {
     int64_t modes, slice_mode, entries, index_bytes, settling, dated_field /* or -1 */;
     int64_t uses[MAX_FIELDS], mode_fields[MAX_MODES], sizes[MAX_MODES];

@@ -206,7 +206,7 @@ static void pack(const Column *columns, const Packing *packing, int64_t rows, ui
     }
 }
 
-static void deal_out(const Batch *batch, const Packing *head, const Packing *body, uint8_t *scratch, Cursor *cursors) {
+static void assign_out(const Batch *batch, const Packing *head, const Packing *body, uint8_t *scratch, Cursor *cursors) {
     int64_t groups = batch->counts[HEADS];
     if (batch->lengths) {
         uint8_t *bodies = scratch + groups * head->stride + PADDING;
@@ -310,7 +310,7 @@ Status scatter_write(const Batch *batch, const Measures *measures, uint8_t **end
         uint8_t *bodies = heads + measures->shares[block].counts[HEADS] * head_stride + PADDING;
         cursors[block] = (Cursor){heads, bodies};
     }
-    deal_out(batch, &packings[HEADS], &packings[BODIES], scratch, cursors);
+    assign_out(batch, &packings[HEADS], &packings[BODIES], scratch, cursors);
 
     for (int64_t block = 0; block < batch->block_count; block++) {
         if (!cursors[block].heads) continue;

@@ -1,0 +1,72 @@
+"""The command that says which components each label follows."""
+
+import warnings
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+import elastic_cp
+from elastic_cp.cli import later_input
+from elastic_cp.cli import parameters as p
+from elastic_cp.cli.clusters import Memory
+from elastic_cp.cli.job_display import watching
+from elastic_cp.cli.output import answer, answer_json, say
+from elastic_cp.errors import STALL_TIMEOUT_S
+
+
+def assign(
+    result_dir: p.ResultDir,
+    out: Annotated[str, Option(help="A new folder for the Parquet files.")],
+    inputs: Annotated[
+        list[str] | None,
+        Argument(metavar="[INPUT...]", help="Fit these labels against the result's other modes."),
+    ] = None,
+    mode: Annotated[str | None, Option(help="Default: the cards, or the longest private mode.")] = None,
+    since: later_input.Since = None,
+    until: later_input.Until = None,
+    closed: later_input.Closed = None,
+    unknown: later_input.Unknown = None,
+    where: later_input.Where = None,
+    multiline: later_input.Multiline = False,
+    count_rows: later_input.CountRows = False,
+    nodes: Annotated[int | None, Option(help="Of the local cluster that fits INPUT.")] = None,
+    memory: Memory = None,
+    cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
+    upload: p.Upload = None,
+    stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
+    as_json: p.Json = False,
+) -> None:
+    """Write each card, or label of another mode, with its components and its expected counts."""
+    from elastic_cp.client.results.people import mode_to_assign
+
+    result = elastic_cp.Result(result_dir)
+    if mode is None:
+        mode = mode_to_assign(result)
+        say(f"assigning the labels of {mode} (--mode chooses another)")
+    with watching(cluster) as on_status, warnings.catch_warnings(record=True) as notes:
+        elastic_cp.assign(
+            result,
+            inputs or None,
+            out=out,
+            mode=mode,
+            since=since,
+            until=until,
+            closed=closed.split(",") if closed else None,
+            unknown=unknown,
+            where=where or None,
+            multiline=multiline,
+            count_rows=count_rows,
+            cluster=cluster,
+            nodes=nodes,
+            memory=memory,
+            upload=upload,
+            stall_timeout=stall_timeout,
+            on_status=on_status,
+        )
+    for note in notes:
+        say(str(note.message))
+    if as_json:
+        answer_json({"out": str(out)})
+    else:
+        answer(str(out))

@@ -1,0 +1,111 @@
+"""Which components each card, or label of another mode, follows."""
+
+import contextlib
+import os
+import warnings
+from collections.abc import Sequence
+from datetime import date
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from elastic_cp import objects
+from elastic_cp.client.api import temporary_jobs
+from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.fixed_result import FixedResult
+from elastic_cp.client.api.result import Result
+from elastic_cp.client.api.whole_fit import fit
+from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.options import Location, Where
+from elastic_cp.client.results.assignment import require_counts, write_assignment, writers_for
+from elastic_cp.client.results.staging_folder import staged
+from elastic_cp.client.status import OnStatus
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.model.losses import loss_named
+
+
+def assign(
+    result: Result | Location,
+    data: Any = None,
+    *,
+    out: Location,
+    mode: str | None = None,
+    since: date | str | None = None,
+    until: date | str | None = None,
+    closed: Sequence[date | str] | None = None,
+    unknown: Any = None,
+    where: Where = None,
+    multiline: bool = False,
+    count_rows: bool = False,
+    cluster: Cluster | Location | None = None,
+    nodes: int | None = None,
+    memory: int | str | None = None,
+    upload: bool | None = None,
+    stall_timeout: float = STALL_TIMEOUT_S,
+    on_status: OnStatus | None = None,
+) -> Path | str:
+    """Writes a new folder of Parquet: `label`, `component`, `member_of`, `count` and `c0`, `c1`, ...
+
+    `mode` is by default the longest that may be people, or else the longest that is not a time.
+    Without `data` these are the result's own labels. With it, its labels are fitted on a cluster against the
+    result's other modes, which do not move. `data` is read with the result's options, and the remaining
+    arguments are those of `fit`.
+    """
+    with objects.patience(stall_timeout):
+        fixed = FixedResult(result.location if isinstance(result, Result) else result, mode)
+    if isinstance(result, Result) and fixed.summary.identity != result.summary.identity:
+        raise InputError(f"{result.location} was overwritten after it was opened; open it again")
+    loss, folder = loss_named(fixed.summary.loss_name), os.fspath(out) if objects.is_url(out) else Path(out)
+    if not loss.nonnegative:
+        raise InputError(
+            f"{fixed.location} has the {loss.name} loss, whose components are not counts to assign"
+        )
+    if fixed.summary.only_given:
+        raise InputError(f"{fixed.location} was fitted with --absent unknown, so it has no counts to assign")
+    if data is None:
+        if any(each is not None for each in (since, until, closed, where)):
+            raise InputError("--where, --since, --until and --closed are for an INPUT, and none is given")
+        if unknown is not None:
+            raise InputError("--unknown is for an INPUT, and none is given; a result knows its own list")
+        require_counts(fixed, fixed.assigned)
+    if isinstance(folder, Path) and folder.is_dir() and any(folder.iterdir()):
+        raise InputError(f"{folder} is not empty; choose a new or empty folder")
+    with (
+        objects.patience(stall_timeout),
+        contextlib.ExitStack() as at_last,
+        staged(folder, overwrite=False) as staging,
+        writers_for(fixed, fixed.assigned) as mapped,
+    ):
+        if data is None:
+            write_assignment(
+                fixed, fixed.assigned, staging / "result", mapped, 1 / float(loss.model_for(np.ones(())))
+            )
+            return folder
+        cluster = cluster or cluster_of_dataset(data)
+        with temporary_jobs.deleted_if_failed(cluster, on_status) as watch:
+            fitted = fit(
+                data,
+                fixed.rank,
+                staging / "fitted",
+                cluster=cluster,
+                nodes=nodes,
+                memory=memory,
+                warm_start=fixed,
+                loss="poisson",
+                since=since,
+                until=until,
+                closed=closed,
+                unknown=unknown,
+                where=where,
+                multiline=multiline or fixed.summary.reading().multiline,
+                count_rows=count_rows or fixed.summary.reading().count_rows,
+                upload=upload,
+                stall_timeout=stall_timeout,
+                on_status=watch,
+            )
+        at_last.callback(temporary_jobs.delete, cluster, fitted.summary.job)
+        for note in fitted.summary.notes_on_dark_rows:
+            warnings.warn(note, stacklevel=2)
+        write_assignment(fitted, fixed.assigned, staging / "result", mapped)
+    return folder

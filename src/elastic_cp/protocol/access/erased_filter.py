@@ -1,0 +1,59 @@
+"""Takes a dataset's erased labels out of what a client is about to send with a fit of it."""
+
+from collections.abc import Mapping
+from datetime import date
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.windows import read_whole
+from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.ports import Unreachable
+from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.traces import SIFTED_NOTE
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.input.unknown.list_union import beside_dataset, may_have_ended
+from elastic_cp.tensor.stored.list_cleanup import Pruner
+from elastic_cp.tensor.sums.tables import Sums
+
+LET_GO_NOTE = "let_go"
+_LET_GO = (
+    "the warm start has outages without an end that began on dropped days. They now hold only if the dataset "
+    "lists them; if a fit's own --unknown declared one that still goes on, give that again"
+)
+
+
+async def without_erased(
+    control: Control, dataset: DatasetRecord, spec: Spec, rows: Mapping[str, EarlierRows], sums: Sums | None
+) -> tuple[Spec, Mapping[str, EarlierRows], Sums | None]:
+    """`rows` and `sums` are a warm start's. If erasures are out of reach, `dataset show` lists the job."""
+    assert dataset.schema
+    if not (rows or spec.options.unknown or any(own.labels for own in spec.options.where)):
+        return spec, rows, sums
+    if spec.options.unknown and dataset.options.unknown:  # The job need not hold them twice.
+        given, first_day = spec.options.unknown, day_of(dataset.before or date.min)
+        if may_have_ended(given.rows(), first_day).any():
+            spec = replace(spec, notes=spec.notes | {LET_GO_NOTE: _LET_GO})
+        own = beside_dataset(dataset.name, given, first_day)
+        spec = replace(spec, options=replace(spec.options, unknown=own))
+    version = dataset.version
+    if dataset.erased_in and dataset.notes:
+        try:
+            erased = (await read_whole(control, dataset.notes, Notes)).erased
+        except Unreachable:
+            erased, version = {}, 0
+        pruner = Pruner(dataset.schema, dataset.options, erased, dataset.salt)
+        spec = replace(spec, options=pruner.pruned(spec.options))
+        rows = {mode: _others(pruner, mode, own) for mode, own in rows.items()}
+        sums = sums and sums.lacking(pruner.are_erased)
+    return replace(spec, notes=spec.notes | {SIFTED_NOTE: str(version)}), rows, sums
+
+
+def _others(pruner: Pruner, mode: str, own: EarlierRows) -> EarlierRows:
+    if not (is_erased := pruner.are_erased(mode, own.labels)).any():
+        return own
+    kept = np.flatnonzero(~is_erased)
+    return EarlierRows(own.labels.take(kept), own.rows[kept], own.is_sample)

@@ -1,0 +1,249 @@
+"""A client's side of an export: every file comes from one manifest, checked by its checksums."""
+
+import asyncio
+import contextlib
+import secrets
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Collection
+from dataclasses import dataclass
+from functools import partial
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.access.component_order import kept_order
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.file_download import INVENTORY_TIMEOUT_S
+from elastic_cp.protocol.access.file_download import ExportStalled as ExportStalled
+from elastic_cp.protocol.access.label_files import with_lists, with_quotes
+from elastic_cp.protocol.access.parts import Files, Parts
+from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.peers import Greet, ask
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
+from elastic_cp.protocol.core.records import (
+    RENEW_HOLD_S,
+    SUCCEEDED,
+    Hold,
+    JobRecord,
+    Layout,
+    Manifest,
+)
+from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
+from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.protocol.storage.inventory import Inventory
+
+SHARDS_AT_ONCE = 128
+LAST_SHARE, LEAST_LATE_S = 1 / 4, 0.25
+GREETINGS_AT_ONCE = 16
+GREET_EVERY_S = 45.0
+"""Well within the time after which an idle connection is closed."""
+
+
+@dataclass(frozen=True)
+class Exported:
+    record: JobRecord
+    layout: Layout
+    manifest: Manifest
+    weights: Array
+    converged: bool
+    order: tuple[int, ...]
+    """The center's component in each exported column."""
+
+
+@dataclass(frozen=True)
+class Destination:
+    write: Callable[[str, memoryview], Awaitable[None]]
+    """Takes a file that a node sent, by its path within the result."""
+    prepare: Callable[[list[str]], None] = lambda folders: None
+    """Is told the result's folders before any file is made."""
+    staging: str | None = None
+    """A folder with a random name, in which nodes that see it call `rendering.write_staged` themselves."""
+    omit: Collection[str] = ()
+    """Names of modes to leave out."""
+    progress: Callable[[int, int], None] = lambda done, total: None
+    describe: Callable[[Exported], Awaitable[None]] = lambda exported: asyncio.sleep(0)
+    """Runs once the short modes are written, while the long one's rows still arrive."""
+    written: Callable[[str], None] = lambda path: None
+    """Is told each file that a node wrote itself."""
+
+
+async def export(
+    control: Control, job: str, version: int | None, destination: Destination, stall_timeout_s: float = 60.0
+) -> Exported:
+    """Exports the given version, or the latest. After an error, throw away what the destination has."""
+    patience = Patience(stall_timeout_s)
+    return await patience.during(_export(control, job, version, destination, patience))
+
+
+async def _export(
+    control: Control, job: str, version: int | None, destination: Destination, patience: Patience
+) -> Exported:
+    key = secrets.token_hex(6)
+
+    async def hold() -> JobRecord:
+        def change(record: JobRecord) -> JobRecord:
+            wanted = record.holds[key].version if key in record.holds else version
+            held = Hold(_manifest(record, wanted).version, control.wall_clock())
+            return replace(record, holds=record.holds | {key: held})
+
+        return await patience.with_ledger(partial(control.update, job, change))
+
+    async def keep_holding() -> NoReturn:
+        nonlocal version
+        version = manifest.version
+        while True:
+            await asyncio.sleep(RENEW_HOLD_S)
+            await hold()
+
+    def release(record: JobRecord) -> JobRecord:
+        holds = {other: held for other, held in record.holds.items() if other != key}
+        return replace(record, holds=holds).pruned()
+
+    record = await patience.with_ledger(partial(control.job, job))
+    # The last version of a job that has succeeded is kept until the job is deleted.
+    needs_hold = record.state not in SUCCEEDED or _manifest(record, version) is not record.latest
+    if needs_hold:
+        record = await hold()
+        version = record.holds[key].version if key in record.holds else version
+    manifest, layout = _manifest(record, version), record.layout
+    assert layout is not None
+    outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
+
+    async def render() -> Exported:
+        async def describe() -> None:
+            await rendering.until_short_modes_written()
+            await destination.describe(exported)
+
+        whole = await with_quotes(control, await with_lists(control, record, patience))
+        assert whole.layout is not None
+        order = await kept_order(control, whole, manifest, patience)
+        parts = Parts(
+            control, layout, manifest.shards, manifest.norms, order, destination.omit, destination.staging
+        )
+        exported = Exported(whole, whole.layout, manifest, parts.weights, outcome == "converged", parts.order)
+        rendering = _Rendering(control, job, manifest.version, parts, destination, patience)
+        await both(rendering.run(), describe())
+        return exported
+
+    try:
+        return await first(render(), *([keep_holding()] if needs_hold else []))
+    finally:
+        if needs_hold:
+            with contextlib.suppress(InputError, LedgerUnavailable):
+                await control.update(job, release)
+
+
+async def keep_connected(control: Control) -> None:
+    """Opens a connection to every node for an export to come, since hundreds of handshakes take seconds."""
+    turns = asyncio.Semaphore(GREETINGS_AT_ONCE)
+
+    async def greet(member: Member) -> None:
+        async with turns:
+            await ask(control.network, member.address, Greet(), INVENTORY_TIMEOUT_S)
+
+    while True:
+        with contextlib.suppress(LedgerUnavailable):
+            if not placement.share_a_host(alive := await control.alive()):
+                await every(map(greet, alive))
+        await asyncio.sleep(GREET_EVERY_S)
+
+
+def _manifest(record: JobRecord, version: int | None) -> Manifest:
+    kept = {manifest.version: manifest for manifest in record.manifests}
+    if not kept:
+        why = "changes a dataset, and fits nothing" if record.spec and record.spec.change else None
+        raise InputError(f"job {record.id} has no saved version; it {why or f'is {record.state}'}")
+    if version is not None and version not in kept:
+        raise InputError(f"job {record.id} keeps version {some(list(kept))}, and not version {version}")
+    return kept[max(kept) if version is None else version]
+
+
+class _Rendering:
+    def __init__(
+        self,
+        control: Control,
+        job: str,
+        version: int,
+        parts: Parts,
+        destination: Destination,
+        patience: Patience,
+    ) -> None:
+        self._control, self._job, self._version = control, job, version
+        self._parts, self._destination = parts, destination
+        self._left, self._written = parts.wanted(), Signal()
+        self._total, self._patience = len(self._left), patience
+        self._alive = partial(patience.with_ledger, control.alive)
+
+    async def until_short_modes_written(self) -> None:
+        await self._written.until(lambda: all(map(self._parts.is_long, self._left)))
+
+    async def run(self) -> None:
+        left, patience = self._left, self._patience
+        self._destination.prepare(list(self._parts.folders.values()))
+        await self._render_all(await patience.with_ledger(self._parts.as_recorded))
+        patience.moved()
+        while left:
+            before, alive = len(left), await self._alive()
+            paths = [folder.path for folder in self._parts.sources]
+            await self._render_all(
+                await Inventory.take(self._control.network, alive, paths, INVENTORY_TIMEOUT_S)
+            )
+            if not left:
+                return
+            _manifest(await patience.with_ledger(partial(self._control.job, self._job)), self._version)
+            if len(left) == before and patience.has_run_out:
+                shards = some(sorted(left))
+                raise ExportStalled(f"no copy of shard {shards} of version {self._version} can be reached")
+            await asyncio.sleep(0.25)
+
+    async def _render_all(self, inventory: Inventory) -> None:
+        """One try for each shard at each of its holders. The short modes do not queue behind the long one."""
+        parts = self._parts
+        turns = {is_long: asyncio.Semaphore(SHARDS_AT_ONCE) for is_long in (False, True)}
+        alone: dict[Member, asyncio.Lock] = defaultdict(asyncio.Lock)
+        given: Counter[Member] = Counter()
+        roll_call = RollCall(self._alive)
+        began, last_few = now(), LAST_SHARE * len(self._left)
+
+        async def render(shard: int) -> None:
+            """One of the last few is given to a second holder too, and the first answer stands."""
+            holders, writing = list(inventory.of(parts.shards.name(shard))), asyncio.Lock()
+
+            async def once_more() -> None:
+                await self._written.until(lambda: len(self._left) <= last_few)
+                await asyncio.sleep(max(LEAST_LATE_S, (now() - began) / 2))
+                await try_holders(shard, holders, writing)
+                await self._written.until(lambda: shard not in self._left)
+
+            await first(try_holders(shard, holders, writing), once_more())
+
+        async def try_holders(shard: int, holders: list[Member], writing: asyncio.Lock) -> None:
+            while holders and shard in self._left and not writing.locked():
+                holder = min(holders, key=lambda node: (not inventory.is_usable(node), given[node]))
+                holders.remove(holder)
+                given[holder] += 1
+                own_turn = alone[holder] if parts.is_cut_for_memory(shard) else contextlib.nullcontext()
+                async with own_turn, turns[parts.is_long(shard)]:
+                    if (files := await parts.fetch(shard, holder, inventory, roll_call)) is not None:
+                        async with writing:
+                            await self._write(shard, files)
+
+        # The largest first, so that they are spread evenly.
+        await every(map(render, sorted(self._left, key=lambda shard: -parts.shards.files[shard].size)))
+
+    async def _write(self, shard: int, files: Files) -> None:
+        if shard not in self._left:
+            return
+        for path, data in files.items():
+            if data is None:
+                self._destination.written(path)
+            else:
+                await self._destination.write(path, data.data)
+        self._left.discard(shard)
+        self._patience.moved()
+        self._written.notify()
+        self._destination.progress(self._total - len(self._left), self._total)

@@ -1,0 +1,67 @@
+"""Brings one of a job's stored files to a client, from whichever node has a sound copy.
+
+It has no time limit. The network notices a dead path, a holder its hung disk, and the leader a pause.
+"""
+
+import asyncio
+import math
+from collections.abc import Iterable
+from functools import partial
+
+from elastic_cp.errors import ElasticError
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.nodes.roll_call import RollCall
+from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.messages import Get
+from elastic_cp.tensor.factor_files import EarlierRows
+
+INVENTORY_TIMEOUT_S = 5.0
+_PAUSE_S = 0.25
+
+
+class ExportStalled(ElasticError):
+    """No copy of some file that the export needs can be reached."""
+
+
+async def warm_rows(control: Control, record: JobRecord, patience: Patience) -> dict[str, EarlierRows]:
+    """The rows that the job started from, by mode. They are waited for, as a version's own are."""
+    assert record.warm_start
+    what = f"the rows that job {record.id} was warm-started from"
+    data = await fetch(control, record.id, record.warm_start.rows, 0, what, patience)
+    return stored_format.unpack(data, dict[str, EarlierRows])
+
+
+async def fetch(
+    control: Control, job: str, folder: Folder, index: int, what: str, patience: Patience
+) -> Array:
+    """`what` names the file to the user."""
+    stored, name = folder.files[index], folder.name(index)
+    alive = partial(patience.with_ledger, control.alive)
+
+    async def from_any(holders: Iterable[Member]) -> Array | None:
+        roll_call = RollCall(alive)
+        for holder in holders:
+            asking = ask(control.network, holder.address, Get(name, stored.checksum), math.inf)
+            data: Array | None = await first(asking, roll_call.until_lost(holder.incarnation))
+            if data is not None and stored_format.checksum(data) == stored.checksum:
+                return data
+        return None
+
+    holders = [member for member in await alive() if member.id in stored.holders]
+    has_searched = False
+    while (data := await from_any(holders)) is None:
+        await patience.with_ledger(partial(control.job, job))  # Raises if it has been deleted.
+        if has_searched and patience.has_run_out:
+            raise ExportStalled(f"no copy of {what} can be reached")
+        await asyncio.sleep(_PAUSE_S * has_searched)
+        found = await Inventory.take(control.network, await alive(), [folder.path], INVENTORY_TIMEOUT_S)
+        holders, has_searched = list(found.of(name)), True
+    return data

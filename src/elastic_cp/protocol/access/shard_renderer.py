@@ -1,0 +1,126 @@
+"""A node's part in an export: turning one saved shard into Parquet files."""
+
+import contextlib
+import os
+import secrets
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from elastic_cp import objects
+from elastic_cp.errors import InputError, Stalled
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.access import drafts
+from elastic_cp.protocol.core.ports import Host, Request
+from elastic_cp.protocol.core.stored_format import as_array
+from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
+from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train.owner import StoredShard
+from elastic_cp.tensor import factor_files
+from elastic_cp.tensor.input.access import check_allowed
+from elastic_cp.tensor.labelling.dictionary import Dictionary
+
+UNFINISHED = "unfinished"
+RESULT = "result"
+FIRST_PATIENCE_S = 30.0
+"""For the client's folder, which may be on a dead mount. Then files go to the client instead."""
+
+
+class Column(msgspec.Struct, frozen=True):
+    """How one mode of a shard is exported."""
+
+    path: str
+    """Relative to the result folder."""
+    label_type: str
+    scales: np.ndarray
+    """By component, in the center's order."""
+    regroup: bool = False
+    """Whether the rows may leave the shard's order."""
+
+
+class Render(Request[dict[str, np.ndarray]], frozen=True):
+    """Asks for a shard's Parquet files by path. Those that the node wrote under `staging` are left out.
+
+    A mode of which the shard has no rows has no file, which the answer says by an empty one.
+    """
+
+    rows: Located
+    dictionary: Located
+    modes: dict[int, Column]
+    order: tuple[int, ...]
+    staging: str | None
+
+
+class Renderer:
+    def __init__(self, host: Host, store: Store) -> None:
+        self._host = host
+        self._store = store
+        self._watchdog = Watchdog(FIRST_PATIENCE_S)
+
+    async def render(self, request: Render) -> dict[str, Array]:
+        shard = await self._store.load(request.rows, StoredShard, insist=False)
+        dictionary = await self._store.load(request.dictionary, Dictionary, insist=False)
+        unwritten = {}
+        for mode, column in request.modes.items():
+            labels, rows = dictionary.labels[mode], shard.sparse.get(mode) or shard.rows[mode]
+            if not len(labels):
+                unwritten[column.path] = np.empty(0, np.uint8)
+                continue
+            data = await self._host.threads.compute(
+                partial(
+                    factor_files.render,
+                    labels,
+                    column.label_type,
+                    rows,
+                    column.scales,
+                    request.order,
+                    column.regroup,
+                )
+            )
+            if not await self._write_shared(request.staging, column.path, data):
+                unwritten[column.path] = as_array(data)
+        return unwritten
+
+    async def _write_shared(self, staging: str | None, path: str, data: bytes) -> bool:
+        """A staging folder has a random name, so one that exists here is the client's own."""
+        if staging is None or self._watchdog.overdue():
+            return False
+
+        def write() -> None:
+            if objects.is_url(staging):
+                check_allowed(os.path.dirname(staging), self._host.data_folders)
+                with objects.patience(FIRST_PATIENCE_S / 2):
+                    drafts.write(staging, path, data)
+            else:
+                check_allowed(staging, self._host.data_folders)
+                write_staged(Path(staging), path, data)
+
+        try:
+            await self._watchdog.watch(
+                lambda _: self._host.threads.mounted(write), extra_s=len(data) / SLOWEST_BYTES_PER_S
+            )
+        except (InputError, OSError, Overdue, Stalled):
+            return False
+        return True
+
+
+def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
+    """Makes `<staging>/result/<path>` whole and durable, or leaves it alone.
+
+    It creates no folder, so a writer that wakes from a pause cannot add to a result that has been moved into
+    place. The folders are synced by whoever moves it.
+    """
+    target = (staging / RESULT / path).resolve()
+    if not target.is_relative_to((staging / RESULT).resolve()):
+        raise InputError(f"{path} is outside the result folder")
+    unfinished = staging / UNFINISHED / secrets.token_hex(8)
+    with unfinished.open("xb") as file:
+        with contextlib.suppress(OSError):  # Some drives have no modes.
+            os.fchmod(file.fileno(), target.parent.stat().st_mode & 0o666)  # By the client's umask.
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    unfinished.replace(target)

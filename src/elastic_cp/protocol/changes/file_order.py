@@ -1,0 +1,186 @@
+"""The order of a dataset's files, by which the last row of a key counts, and the questions about it.
+
+Rules:
+- A file's place is fixed at its add: by its path, or with `--order added` after all earlier files.
+- A table has no path. It comes after all that was added before it, and before all that is added later.
+- An add that would bring back a row which has lost is refused, until the user says whether the feed reverts.
+- So is one that would replace a row of a day whose corrections have no hashes, until the user decides.
+- Until an order is said, so is an add in which a stored file has another name by which other rows count.
+"""
+
+import posixpath
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence, Set
+
+import numpy as np
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.changes import file_checks
+from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes.paths import feed_of, named_by
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.epochs.view import View, some
+from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.input.columns.agreement import without_format
+from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.stored.contests import TABLE_RANK, Outcome, Unhashed
+
+MOST_NOTED_RIVALS = 32
+
+
+def ranks(files: Sequence[Added]) -> Array:
+    places = [(own.is_by_add, "" if own.is_by_add else own.place) for own in files]
+    found = np.argsort(sorted(range(len(files)), key=places.__getitem__)).astype(np.int32)
+    found[[at for at, own in enumerate(files) if own.is_table]] = TABLE_RANK
+    return found
+
+
+def winners(files: Sequence[Added], number: int, *, by_column: bool) -> list[int]:
+    """The other files that may have the keys which this one has lost."""
+    found, due = {number}, [number]
+    while due:
+        if (rivals := files[due.pop()].lost_to) is None:
+            own = ranks(files)
+            later = np.flatnonzero(by_column | (own > own[number]) | (own == TABLE_RANK))
+            return sorted(found.union(later.tolist()) - {number})
+        due += (new := set(rivals) - found)
+        found |= new
+    return sorted(found - {number})
+
+
+def with_outcome(
+    files: Sequence[Added], stored: int, outcome: Outcome, written: Mapping[int, int]
+) -> list[Added]:
+    """The first so many `files` were `stored` before the add, which has `written` so many rows of each."""
+    noted, rivals = list(files), defaultdict(set)
+    repeats, origins = Counter[int](), defaultdict(list)
+    for loser, winner, _ in (*outcome.repeated, *outcome.corrected, *outcome.outdated):
+        rivals[loser].add(winner)
+    corrected = {loser for loser, _, _ in outcome.corrected}
+    for at, new in rivals.items():
+        own, lost_to = noted[at], sorted(new.union(noted[at].lost_to or ()))
+        is_whole = own.lost_to is not None and len(lost_to) <= MOST_NOTED_RIVALS
+        # Of a table it only matters whether a later input has corrected it.
+        kept = tuple(lost_to[-1:]) if own.is_table else tuple(lost_to) if is_whole else None
+        noted[at] = replace(own, lost_to=kept, is_corrected=own.is_corrected or at in corrected)
+    for loser, winner, rows in outcome.repeated:
+        if loser < stored <= winner and not (files[loser].is_table or files[winner].is_table):
+            repeats[winner] += rows
+            origins[winner].append(files[loser].origin or files[loser].place)
+    for at in (at for at, rows in repeats.items() if rows >= written.get(at, 0)):
+        noted[at] = replace(noted[at], origin=min(origins[at]))
+    return noted
+
+
+def question_of_reverts(fact: str) -> InputError:
+    return InputError(
+        f"{fact}, and so would take corrections back. Nothing was added. Say once whether this feed does "
+        "that: --reverts if the rows that come last always count, or --no-reverts if such rows are old "
+        "copies, and the corrections stay"
+    )
+
+
+def as_told(dataset: DatasetRecord, change: Change, options: InputOptions) -> DatasetRecord:
+    """The same object unless the add says something new of corrections."""
+    if change.reverts is not None and not options.key:
+        raise InputError("--reverts and --no-reverts are about corrections, so they need --key")
+    if change.settled_before and not options.key:
+        raise InputError("--settled-before is about corrections, so it needs --key")
+    if change.settled_before and day_of(change.settled_before) != dataset.unhashed_before:
+        dataset = replace(dataset, noted_unhashed=day_of(change.settled_before))
+    return dataset if change.reverts in (None, dataset.reverts) else replace(dataset, reverts=change.reverts)
+
+
+def unhashed(dataset: DatasetRecord, change: Change, options: InputOptions) -> Unhashed | None:
+    """With `--order COLUMN` an old copy loses by its own cell."""
+    if options.order_column or dataset.unhashed_before <= 0:
+        return None
+    are_settled = dataset.reverts is False and change.settled_before is not None
+    return Unhashed(dataset.unhashed_before, day_of(dataset.before) if dataset.before else 0, are_settled)
+
+
+def _question_of_days(files: Sequence[Added], outcome: Outcome, before: int) -> InputError:
+    numbers, days, rows = zip(*outcome.doubted, strict=True)
+    names, first = some([files[at].name(at) for at in sorted({*numbers})]), date_of(min(days))
+    return InputError(
+        f"{names} would change {sum(rows):,} rows, of {first} to {date_of(max(days))}. The dataset keeps no "
+        "hashes of what was corrected on those days, as after an upgrade or a drop, so it cannot tell new "
+        "corrections from an old file that was converted, cut or merged. Nothing was added. If they are new "
+        f"corrections, say once --settled-before {first} or whichever earlier day the feed may still "
+        f"correct. If they are old copies, say --no-reverts --settled-before {date_of(before)} in this add, "
+        "and the stored rows stay"
+    )
+
+
+async def refuse_doubts(
+    view: View, dataset: DatasetRecord, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
+) -> None:
+    """The first so many `files` were `stored` before the add."""
+    if (options := view.spec.options).order is None:
+        gone = await _gone_winners(view, inputs, files, stored, outcome)
+        await view.cluster.host.threads.compute(lambda: _refuse_other_names(files, stored, outcome, gone))
+    if outcome.doubted and not options.allow_overlap:
+        raise _question_of_days(files, outcome, dataset.unhashed_before)
+    for at, rows in () if options.allow_overlap else sorted(outcome.reverted, key=lambda own: -own[1]):
+        raise question_of_reverts(
+            f"{files[at].name(at)} has {rows:,} rows that were corrected since they first came"
+        )
+
+
+async def _gone_winners(
+    view: View, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
+) -> set[tuple[int, int]]:
+    """New files that have lost to a stored one that is gone from a folder which the add does not name."""
+    sources, listed = {own.file.path: own for own in inputs.sources}, view.spec.inputs
+
+    def elsewhere() -> list[tuple[int, int]]:
+        pairs = (
+            (new, old) for new, old, _ in outcome.corrected if old < stored <= new and not files[old].is_table
+        )
+        apart = (
+            (new, old) for new, old in pairs if feed_of(files[new].path)[0] != feed_of(files[old].path)[0]
+        )
+        is_named = named_by(listed)
+        return [(new, old) for new, old in apart if not is_named(files[old].path)]
+
+    pairs = await view.cluster.host.threads.compute(elsewhere)
+    found = await file_checks.find(
+        view, ((sources[files[new].path], [files[old].path]) for new, old in pairs)
+    )
+    return {(new, old) for new, old in pairs if files[old].path not in found}
+
+
+def _refuse_other_names(
+    files: Sequence[Added], stored: int, outcome: Outcome, gone: Set[tuple[int, int]]
+) -> None:
+    """Of a file's names, those most like the new file's count."""
+    places = {own.place for own in files[:stored]}
+    reused = next((own.place for own in files[stored:] if own.place in places), None)
+    for loser, winner, rows in outcome.corrected:
+        old, new = files[min(loser, winner)], files[max(loser, winner)]
+        if not min(loser, winner) < stored <= max(loser, winner) or old.is_table or new.is_table:
+            continue
+        # Without their suffixes, `a-corrected.csv` follows `a.csv`.
+        stem, names = (
+            without_format(new.place),
+            map(without_format, filter(None, [old.place, old.path, old.origin])),
+        )
+        name = min(names, key=lambda own: (-len(posixpath.commonprefix([own, stem])), own))
+        if reused and winner < stored:
+            doubt = f"{reused} has been the name of another file, so names may tell nothing"
+        elif name != stem and (name < stem) != (winner >= stored):
+            doubt = f"it is also known as {name}, which sorts the other way"
+        elif (loser, winner) in gone:
+            doubt = "it is no longer there, so its folder may have moved"
+        else:
+            continue
+        move = f"{old.place}={old.path}" if old.path != old.place else "OLD/=NEW/"
+        raise InputError(
+            f"{new.path} and {old.path} differ in {rows:,} rows with the same keys. The second was added as "
+            f"{old.place}, by which the rows of {files[winner].path} count. But {doubt}. Nothing was added. "
+            "Say once which order holds: --order added if later adds count; --order name if the paths at "
+            f"their adds decide; or --moved {move} for a file or folder that is to sort anew"
+        )

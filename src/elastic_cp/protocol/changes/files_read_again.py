@@ -1,0 +1,151 @@
+"""Which of a dataset's files an add reads again. Each is known by its place in the notes.
+
+Rules:
+- A file that had rows in an unloaded week is read again, and only its rows of such weeks are stored.
+- A row that is no longer stored must still supersede its key. So beside a file whose rows are to be stored,
+  each later file that may have such a row is read again. With `--order COLUMN` no file is later, so only
+  those that are known to have superseded some of its rows are.
+- A week is back once those files are read, or once other files have given each day as many rows as it had.
+"""
+
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes import file_order
+from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.changes.paths import feed_of, named_by
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.epochs.view import some
+from elastic_cp.tensor.source import BY_ADD, InputOptions
+from elastic_cp.tensor.stored.columns import week_of
+
+
+def without_week(dataset: DatasetRecord, week: int, added: Sequence[Added]) -> DatasetRecord:
+    """The same object if it has nothing of that week."""
+    if not (gone := {own.inputs for own in dataset.tile_files if week_of(own.first_day) == week}):
+        return dataset
+    between = set[int]().union(*(range(len(added))[slice(*own)] for own in gone))
+    files = {at for at in between if (weeks := added[at].weeks) is None or week in weeks}
+    rows = {day: rows for day, rows in dataset.rows_by_day.items() if week_of(day) == week}
+    others = {day: rows for day, rows in dataset.unloaded_rows.items() if week_of(day) != week}
+    return replace(
+        dataset,
+        tile_files=tuple(own for own in dataset.tile_files if week_of(own.first_day) != week),
+        rows_by_day={day: count for day, count in dataset.rows_by_day.items() if day not in rows},
+        unloaded=dataset.unloaded | {week: tuple(sorted(files.union(dataset.unloaded.get(week, ()))))},
+        unloaded_rows=others if week in dataset.unloaded else others | rows,
+    )
+
+
+def to_read(
+    dataset: DatasetRecord,
+    notes: Notes,
+    new: Sequence[str],
+    given: Collection[int],
+    options: InputOptions,
+    listed: Collection[str] = (),
+) -> list[int]:
+    """Of the `given` files, which are in already. `new` has the paths of those whose rows all count.
+
+    A file that is not given, though its folder is `listed`, has been deleted. A fit of the folder would lack
+    it too, so it holds up only a late file of its own feed.
+    """
+    added, lacking = notes.added, dataset.lacking
+    restored = lacking.intersection(given)
+    if not ((new or restored) and dataset.schema and dataset.schema.key):
+        return sorted(restored)
+    paths = [] if options.order == BY_ADD else list(new)
+    paths = sorted([*paths, *(added[at].place for at in restored if not added[at].follows_earlier)])
+    first_table = min((at for at in restored if added[at].is_table), default=len(added))
+    first_of_feed = {feed_of(path): path for path in reversed(paths)}
+    first_restored, is_named = min(restored, default=len(added)), named_by(listed)
+
+    def preceded_by(at: int) -> str | None:
+        """An input that is to be stored, and whose rows this one would supersede."""
+        own = added[at]
+        if at > (earlier := first_restored if own.follows_earlier else first_table):
+            return added[earlier].name(earlier)
+        if own.follows_earlier or not paths:
+            return None
+        is_deleted = at not in given and is_named(own.path)
+        first = first_of_feed.get(feed_of(own.place), own.place) if is_deleted else paths[0]
+        return first if first < own.place else None
+
+    gone = incomplete(dataset, notes)
+    if options.order_column:
+        pairs = ((at, rival) for at in restored for rival in file_order.winners(added, at, by_column=True))
+        rivals = {rival: added[at].name(at) for at, rival in pairs if rival in gone}
+    else:
+        rivals = {at: own for at in gone if (own := preceded_by(at))}
+    if (absent := sorted(rivals.keys() - given)) and not options.allow_overlap:
+        later = some([added[at].name(at) for at in absent])
+        way = (
+            "Add a week's tables again from the last back"
+            if any(added[at].is_table for at in lacking.intersection(absent))
+            else "Name those files in this add too"
+            if restored
+            else "Name those files in this add too; or say --order added once if later adds count"
+        )
+        raise InputError(
+            f"{rivals[absent[0]]} comes before {later}, of which dataset {dataset.name} no longer has every "
+            f"row, so it cannot tell which rows they correct. {way}; "
+            "or say --allow-overlap if the rows that are gone correct none"
+        )
+    return sorted(restored | (rivals.keys() & given))
+
+
+def incomplete(dataset: DatasetRecord, notes: Notes) -> set[int]:
+    """The files that may have a row that supersedes its key, and is no longer stored."""
+    in_key = {column.source.lower() for column in (dataset.schema.key if dataset.schema else ())}
+    may_be_any, count = any(name.lower() not in in_key for name in notes.erased), len(notes.added)
+    return dataset.lacking.union(range(count if may_be_any else min(count, dataset.dropped_from)))
+
+
+def with_weeks(files: Sequence[Added], written: Collection[tuple[int, int]]) -> tuple[Added, ...]:
+    """`written` has numbers of files, each with a week in which a change has stored some of its rows."""
+    noted = list(files)
+    for at, week in written:
+        if (weeks := noted[at].weeks) is not None and week not in weeks:
+            noted[at] = replace(noted[at], weeks=tuple(sorted((*weeks, week))))
+    return tuple(noted)
+
+
+def weeks_to_store(dataset: DatasetRecord, numbers: Collection[int]) -> dict[int, list[int]]:
+    return {at: [week for week, own in dataset.unloaded.items() if at in own] for at in numbers}
+
+
+def after(
+    dataset: DatasetRecord, read: Collection[int], first_day: int | None, dropped_from: int
+) -> DatasetRecord:
+    """With what it knows of its files after a change. `dropped_from` is that of the rewritten rows."""
+    ends, unloaded = [dataset.dropped_from, dropped_from], {}
+    if first_day is not None:
+        ends += (own.inputs[1] for own in dataset.tile_files if own.last_day < first_day)
+    for week, own in dataset.unloaded.items():
+        left = tuple(number for number in own if number not in read)
+        if left and first_day is not None and week < week_of(first_day):
+            ends.append(left[-1] + 1)
+        elif left:
+            unloaded[week] = left
+    untouched = {week for week, own in unloaded.items() if own == dataset.unloaded[week]}
+    rows = {
+        day: count
+        for day, count in dataset.unloaded_rows.items()
+        if week_of(day) in untouched and (first_day is None or day >= first_day)
+    }
+    return replace(dataset, dropped_from=max(ends), unloaded=unloaded, unloaded_rows=rows)
+
+
+def without_refilled(dataset: DatasetRecord) -> DatasetRecord:
+    """A week that has come back from a new export no longer waits for its old files."""
+    weeks = {int(week_of(day)) for day in dataset.unloaded_rows}
+    differing = dataset.unloaded_rows.items() ^ dataset.rows_by_day.items()
+    if not (back := weeks - {week_of(day) for day, _ in differing}):
+        return dataset
+    return replace(
+        dataset,
+        unloaded={week: own for week, own in dataset.unloaded.items() if week not in back},
+        unloaded_rows={day: rows for day, rows in dataset.unloaded_rows.items() if week_of(day) not in back},
+    )

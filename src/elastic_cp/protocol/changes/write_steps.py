@@ -1,0 +1,121 @@
+"""The coordinator's side of writing a dataset's next files."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import compaction, dropped_days, erase_steps, lost_files
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
+from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs.handouts import hand_out
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.windows import progress, ranges
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.input.columns import date_column
+from elastic_cp.tensor.stored.range_rewrite import Plan
+
+
+async def find_erased(view: View, dataset: DatasetRecord, plan: Plan, change: Change) -> tuple[set[str], int]:
+    """The names of the files that an erasure must rewrite, and how many of its labels none of them has."""
+    if not change.erases:
+        return set(), 0
+    files = await ranges.located_by_range(view, dataset.tile_files, len(view.blocks))
+    shares, handout = enumerate(zip(view.blocks, files, strict=True)), await hand_out(view, view.blocks, plan)
+    found = await view.calls(
+        [(node, m.FindErased(view.epoch, block, handout, own)) for block, (node, own) in shares]
+    )
+    absent = await view.cluster.host.threads.compute(
+        lambda: erase_steps.count_absent(dataset, change, [own.met for own in found])
+    )
+    return {name for own in found for name in own.files}, absent
+
+
+async def write(
+    view: View,
+    dataset: DatasetRecord,
+    plan: Plan,
+    *,
+    with_erased: Collection[str],
+    matches: bool,
+    tombstoned: Collection[str] = (),
+    erases: bool = False,
+) -> tuple[list[TileFile], lost_files.Written, list[m.Rewritten]]:
+    """The next version's files of tiles and of lost rows, and what each of the placed ranges said.
+
+    The files `with_erased` are rewritten. In those that are to be `tombstoned`, such rows are only cancelled.
+    """
+    epoch, folder, count = view.epoch, dataset.claim_folder, len(view.blocks)
+    plan = replace(plan, stored_rows=dataset.rows, refiles=dropped_days.refiles(dataset, plan.form.schema))
+    plan = replace(plan, last_day=max(dataset.rows_by_day, default=plan.first_day or 0))
+    replaced, kept, others = await view.cluster.host.threads.compute(
+        lambda: _sorted_out(view, dataset, plan, with_erased)
+    )
+    kept = [replace(own, is_tombstoned=True) if own.file.name in tombstoned else own for own in kept]
+    lost = lost_files.sorted_out(dataset, plan, view.inventory.of, erases=erases, lacks_room=bool(tombstoned))
+    sources = (
+        await ranges.located_by_range(view, replaced, count),
+        await ranges.located_by_range(view, others if matches else (), count),
+        await ranges.located_by_range(view, [own for own in kept if own.file.name in tombstoned], count),
+        await ranges.located_by_range(view, [*lost.kept, *lost.replaced] if plan.form.pieces else (), count),
+        await ranges.located_by_range(view, lost.replaced, count),
+    )
+    handout = await hand_out(view, view.blocks, plan)
+    requests = [
+        m.Rewrite(epoch, block, handout, folder, *own) for block, own in enumerate(zip(*sources, strict=True))
+    ]
+    replies = await progress.showing(
+        view, view.blocks, view.calls(list(zip(view.blocks, requests, strict=True)))
+    )
+    if plan.form.pieces:
+        erase_steps.refuse_respelled(dataset, [reply.counts for reply in replies])
+
+    cancelling = defaultdict(list)
+    for node, reply in zip(view.blocks, replies, strict=True):
+        for name in reply.cancelled:
+            cancelling[name].append(node)
+
+    async def with_cancelled(number: int, file: TileFile) -> TileFile | None:
+        nodes, name = cancelling[file.file.name], f"{folder}/cancelled-{number}"
+        addresses = tuple(dict.fromkeys(node.address for node in nodes))
+        stored = await view.call(
+            nodes[0], m.SaveCancelled(epoch, name, ranges.locate_tiles(view, file), addresses)
+        )
+        return replace(file, cancelled=Named(name, stored)) if stored else None
+
+    changed = await every(with_cancelled(*own) for own in enumerate(kept) if own[1].file.name in cancelling)
+    unchanged = (own for own in kept if own.file.name not in cancelling)
+    files = [*unchanged, *filter(None, changed), *(own for reply in replies for own in reply.files)]
+    hashes = (*lost.kept, *(own for reply in replies for own in reply.lost_files))
+    forgotten = set(dataset.lost_files).difference(lost.kept, lost.replaced)
+    return files, lost_files.Written(hashes, forgotten), replies
+
+
+def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:
+    rows = Counter({} if dropped_days.refiles(dataset, plan.form.schema) else dataset.rows_by_day)
+    for reply in replies:
+        rows.update(reply.counts.rows_by_day)
+    return {day: rows[day] for day in sorted(+rows) if plan.first_day is None or day >= plan.first_day}
+
+
+def _sorted_out(
+    view: View, dataset: DatasetRecord, plan: Plan, with_erased: Collection[str]
+) -> tuple[list[TileFile], list[TileFile], list[TileFile]]:
+    """The files that are replaced, those that are kept, and the latter with those that are dropped whole."""
+    files = dataset.tile_files
+    replaced = {own for own in files if plan.refiles or own.file.name in with_erased}
+    if (first_day := plan.first_day) is not None and not plan.refiles:
+        if not date_column.is_in_doubt(plan.form.schema):  # Otherwise their other dates must be looked at.
+            files = tuple(own for own in files if own.last_day >= first_day)
+        is_new = dataset.before is None or first_day > day_of(dataset.before)
+        replaced.update(own for own in files if own.first_day < first_day and (is_new or not own.is_undated))
+    if plan.form.pieces:
+        due = compaction.due(files)
+        replaced.update(own for own in due if all(view.inventory.of(file.name) for file in own.named()))
+    return (
+        [own for own in files if own in replaced],
+        [own for own in files if own not in replaced],
+        [own for own in dataset.tile_files if own not in replaced],
+    )

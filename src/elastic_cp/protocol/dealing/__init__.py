@@ -1,1 +1,0 @@
-"""Dealing ranges of the blocks among nodes, where whole blocks would load them unevenly."""

@@ -1,0 +1,273 @@
+"""The coordinator's side of loading: from a list of files to a committed layout and blocks in memory."""
+
+import functools
+import itertools
+import math
+import operator
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.model.exchange import Baseline
+from elastic_cp.model.problem import Problem, Totals
+from elastic_cp.model.search.samples import are_alike
+from elastic_cp.protocol.core import bounds, placement, stored_format
+from elastic_cp.protocol.core.ports import Member, fail_together
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
+from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.epochs import durability
+from elastic_cp.protocol.epochs.view import Recover, View, by_node
+from elastic_cp.protocol.listing.readers import check_readers
+from elastic_cp.protocol.load import grid_choice, open_steps, room, row_checks, shuffle_steps, sums
+from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
+from elastic_cp.protocol.load.block_masks import Loaded, masking
+from elastic_cp.protocol.load.fixed_modes import fixed_modes
+from elastic_cp.protocol.windows.versions import tile_files
+from elastic_cp.tensor.days import incomplete
+from elastic_cp.tensor.days.calendar import joined_hours
+from elastic_cp.tensor.days.counts import DayCounts
+from elastic_cp.tensor.days.period import checked_period
+from elastic_cp.tensor.days.two_columns import with_same_dates
+from elastic_cp.tensor.input.columns.date_column import require_one_period
+from elastic_cp.tensor.input.unknown.mode_match import modes_of_time
+from elastic_cp.tensor.labelling import filtered_users, users
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout import needs
+from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.scatter.receipts import Unsent
+from elastic_cp.tensor.source import Schema, Seen
+
+
+async def load(view: View, inputs: Inputs) -> None:
+    """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger."""
+    writer, spec = view.writer, view.spec
+    grid = await _fill_blocks(view, _as_loaded(view, inputs))
+
+    writer.enter("labels")
+    unchanged = row_checks.require_one_state(view, inputs, row_checks.earlier_receipts(view, grid))
+    sharding, _ = await both(_plan_shards(view, grid, shuffle_steps.rows_of(inputs)), unchanged)
+
+    writer.enter("build")
+    blocks, shards = by_node(view.blocks), by_node(view.owners)
+    path = stored_format.folder_path(view.epoch, stored_format.LAST_STEP, "dictionaries")
+    building = view.each(blocks, lambda node: m.Build(view.epoch, sharding, view.owners_of(blocks[node])))
+    saving = view.each(
+        shards, lambda node: m.SaveDictionaries(view.epoch, sharding, tuple(shards[node]), path)
+    )
+    built_by_node, saved_by_node = await both(building, saving)
+    built = sorted(itertools.chain(*built_by_node.values()), key=lambda each: each.block)
+    saved = {shard: each for reply in saved_by_node.values() for shard, each in reply.items()}
+    dictionaries = view.folder(path, [{shard: each.stored for shard, each in saved.items()}])
+    layer_sizes = _layer_sizes(sharding, saved)
+    problem = Problem(
+        settings=spec.settings,
+        shape=tuple(map(sum, layer_sizes)),
+        grid=grid.counts,
+        slice_mode=grid.slice_mode,
+        totals=_add_totals([block.totals for block in built]),
+        warm=writer.record.warm_start is not None,
+        assigning=spec.assigns is not None,
+        fixed=fixed_modes(spec.settings, inputs.schema),
+        threads=grid.threads,
+    )
+    unsent, tallies = built[0].unsent, [block.tally for block in built]
+    if grid.in_hash_order:  # Each has seen only its own rows.
+        unsent = sum((block.unsent for block in built), Unsent())
+    counts = functools.reduce(operator.or_, (DayCounts(tally.incomplete) for tally in tallies))
+    unsent += Unsent(seen=Seen(counts=inputs.dataset.counts if inputs.dataset else counts))
+    require_one_period(inputs.schema, unsent.seen, spec.options)
+    spec.options.require_matches(unsent.seen, has_entries=problem.totals.nnz > 0)
+    if problem.totals.absolute == 0:
+        raise row_checks.no_entries(view, inputs)
+    if not writer.record.warm_start:
+        spec.options.require_lists_used(unsent.seen)
+    schema = with_same_dates(inputs.schema, unsent.seen) if spec.options.dated_by else inputs.schema
+    days = joined_hours(day for tally in tallies for day in tally.hours)
+    days = days if schema.dated_mode else unsent.seen.day_hours or days
+    tensor = Loaded(schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
+    masked = await masking(view, tensor, unsent.seen)
+    parts = [schema.modes[mode].time_part for mode in modes_of_time(schema)]
+    period = checked_period(days, spec.options, masked.named_days, unsent.seen, parts)
+    if period.day_shares:  # Only the first folding tells which of the absent dates were declared.
+        masked = await masking(view, tensor._replace(day_shares=period.day_shares), unsent.seen)
+    equals = Equals.total([tally.equals for tally in tallies])
+    if not inputs.dataset:  # Its rows were judged when they were added.
+        await row_checks.refuse_repeats(view, inputs, equals, unsent)
+    seen = inputs.dataset.seen if inputs.dataset else unsent.seen
+    await refuse_two_spellings(view, inputs.schema, seen, dictionaries)
+    problem = await admitted(view, problem, inputs.schema, dictionaries, masked.dark_cells)
+    problem = replace(problem, is_masked=masked.mask is not None)
+    memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
+    room.check_room(view, memory, problem.shape, problem.totals.nnz)
+    measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved))
+    dictionaries = await durability.secured(view, sums.folder_with_sums(view, path, saved))
+    terms = list(itertools.chain(*measured.values()))
+    baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
+    layout = Layout(
+        epoch=view.epoch.number,
+        schema=_resolve_label_types(schema, saved),
+        grid=grid,
+        sharding=sharding,
+        problem=replace(problem, deviance=baseline.null - baseline.saturated),
+        baseline=baseline,
+        repeats=sum(tally.repeats for tally in tallies),
+        dropped=unsent.dropped + sum(tally.void for tally in tallies),
+        incomplete=incomplete.dropped_rows(unsent.seen),
+        incomplete_days=incomplete.of(unsent.seen),
+        in_filters=filtered_users.of_many(unsent.seen.users | seen.users),
+        superseded=unsent.superseded + sum(tally.superseded for tally in tallies),
+        equal_rows=0 if inputs.dataset else equals.rows,
+        **period._asdict(),
+        has_personal_times=not any(block.has_two_times for block in built),
+        common_labels=users.of_all_shards(saved[shard].common for shard in sorted(saved)),
+        layer_sizes=layer_sizes,
+        dictionaries=dictionaries,
+        content_hashes=tuple(block.content_hash for block in built),
+        alike=are_alike([block.totals for block in built], grid.bounds is None, problem),
+        loaded=placement.share_a_host(view.members),
+        memory=memory,
+        dataset=inputs.dataset and replace(inputs.dataset, counts=DayCounts()),
+    )
+
+    noting = await writer.quoting([("--unknown: a note on its list", note) for note in masked.notes])
+
+    def commit(record: JobRecord) -> JobRecord:
+        shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
+        one_host = layout.loaded or fail_together(node.address for node in view.members)
+        record = replace(record, layout=layout, one_host=one_host)
+        text = f"read {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks"
+        return noting(writer.noted(record, text))
+
+    await writer.write(commit)
+
+
+async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
+    """For blocks of which no copy is left.
+
+    Those that have all their rows get an epoch of their own, or failures could keep them from being stored.
+    So does each turn of those that there is no room to build at once.
+    """
+    drafts = shuffle_steps.drafted(view)[layout.grid]
+    filled = [b for b in blocks if (own := drafts[b].get(view.blocks[b])) and own.are_complete()]
+    due = await _make_room_to_build(view, layout, filled or blocks)
+    if not filled:
+        await fill_again(view, inputs, layout.grid, due)
+    inputs = _as_loaded(view, inputs)
+    schema = replace(inputs.schema, same_dates=layout.schema.same_dates)
+    tensor = Loaded(
+        schema, layout.problem, layout.sharding, layout.dictionaries, layout.layer_sizes, layout.days
+    )
+    unobserved = (await masking(view, tensor._replace(day_shares=layout.day_shares))).unobserved
+    placed, hashes = by_node(view.blocks, due), dict(enumerate(layout.content_hashes))
+
+    def request(node: Member) -> m.Rebuild:
+        own = {
+            shard: view.inventory.locate(layout.dictionaries, shard) for shard in view.owners_of(placed[node])
+        }
+        return m.Rebuild(
+            view.epoch,
+            tuple(placed[node]),
+            layout.sharding,
+            own,
+            {b: hashes[b] for b in placed[node] if b in hashes},
+            unobserved,
+        )
+
+    await view.each(placed, request)
+    if len(due) < len(blocks):
+        raise Recover
+
+
+async def _make_room_to_build(view: View, layout: Layout, blocks: Sequence[int]) -> list[int]:
+    """Returns those that can now be built at once."""
+    due = by_node(view.blocks, blocks)
+    short = room.building_in_turn(view, layout.memory).intersection(node.host for node in due)
+    spilling = m.FetchBlocks(view.epoch, dict.fromkeys(range(layout.grid.blocks)), spills=True)
+    await view.each((node for node in view.members if node.host in short), lambda _: spilling)
+    return sorted(block for node, own in due.items() for block in (own[:1] if node.host in short else own))
+
+
+async def fill_again(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> None:
+    if grid.in_hash_order:
+        await open_steps.open_blocks(view, _as_loaded(view, inputs), grid, blocks)
+    else:
+        await check_readers(view, inputs.sources)
+        await shuffle_steps.shuffle(view, _as_loaded(view, inputs), grid, blocks)
+
+
+def _as_loaded(view: View, inputs: Inputs) -> Inputs:
+    return replace(inputs, schema=replace(inputs.schema, keeps_zeros=view.spec.settings.only_given))
+
+
+async def _fill_blocks(view: View, inputs: Inputs) -> Grid:
+    writer = view.writer
+    if (long_mode := open_steps.long_mode_of(inputs, view.spec)) is not None:
+        writer.enter("shuffle")
+        files, rows = tile_files(inputs.sources), shuffle_steps.rows_of(inputs)
+        ranges = grid_choice.resume(view, inputs) or grid_choice.place_ranges(
+            view, inputs.schema, long_mode, files, rows
+        )
+        ranges = grid_choice.place_finer(view, inputs, ranges, None)
+        grid_choice.check_least_room(view, inputs, ranges)
+        await open_steps.open_blocks(view, inputs, ranges, range(ranges.blocks))
+        return ranges
+
+    writer.enter("survey")
+    await check_readers(view, inputs.sources)
+    vocabularies: dict[int, Labels] = {}
+    grid = grid_choice.resume(view, inputs)
+    if grid is None or grid_choice.finer(view, inputs, grid):
+        if (survey := await grid_choice.survey(view, inputs)) is None:
+            raise row_checks.no_entries(view, inputs)
+        grid = grid_choice.place_finer(
+            view, inputs, grid or grid_choice.place_grid(view, inputs, survey), survey
+        )
+        vocabularies = grid_choice.vocabularies(view, grid, survey)
+    writer.enter("shuffle")
+    await shuffle_steps.shuffle(view, inputs, grid, range(grid.blocks), vocabularies=vocabularies)
+    return grid
+
+
+async def _plan_shards(view: View, grid: Grid, rows: int) -> Sharding:
+    counts = await view.each(view.blocks, lambda _: m.CountLabels(view.epoch))
+    layer_rows = tuple(map(max, zip(*counts.values(), strict=True)))
+    rank = view.spec.settings.rank
+    shared_bytes = (
+        4 * rank * sum(rows for rows, parts in zip(layer_rows, grid.counts, strict=True) if parts == 1)
+    )
+    owners = view.spec.owners or placement.owner_count(view.workers, grid.blocks, shared_bytes, view.mesh)
+    sharding = plan_shards(grid, layer_rows, rank, owners, bounds.most_blocks(len(view.writer.record.ranks)))
+    sharding = room.cut_for_spilling(view, grid, sharding, layer_rows, rows)
+    view.place_shards(sharding)
+    return sharding
+
+
+def _layer_sizes(sharding: Sharding, saved: dict[int, m.SavedDictionary]) -> tuple[tuple[int, ...], ...]:
+    sizes = [[0] * count for count in sharding.counts]
+    for shard, dictionary in saved.items():
+        for mode, rows in dictionary.rows.items():
+            sizes[mode][sharding.layer_of(shard, mode)] += rows
+    return tuple(map(tuple, sizes))
+
+
+def _add_totals(terms: list[Totals]) -> Totals:
+    return Totals(
+        nnz=sum(term.nnz for term in terms),
+        total=math.fsum(term.total for term in terms),
+        absolute=math.fsum(term.absolute for term in terms),
+        squares=math.fsum(term.squares for term in terms),
+        largest=max(term.largest for term in terms),
+    )
+
+
+def _resolve_label_types(schema: Schema, saved: dict[int, m.SavedDictionary]) -> Schema:
+    text = {mode for each in saved.values() for mode, integers in each.integers.items() if not integers}
+    modes = (
+        replace(mode, label_type="string" if index in text else "int64")
+        if mode.label_type == "auto"
+        else mode
+        for index, mode in enumerate(schema.modes)
+    )
+    return replace(schema, modes=tuple(modes))

@@ -1,0 +1,72 @@
+"""Makes a loaded job's dictionaries again from its input, when every copy of one is out of reach.
+
+Labels are numbered by their hashes, so the same input gives the same bytes, and the job's blocks and versions
+keep their meaning. Nothing else is taken. The holders may only be late, so then the job waits for them.
+"""
+
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
+from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.epochs import durability
+from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node
+from elastic_cp.protocol.listing.readers import check_readers, note_blind, readers
+from elastic_cp.protocol.load import copies, load_steps, room, sums
+from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.train.epoch_start import lost_labels, lost_version
+from elastic_cp.protocol.windows.versions import job_inputs
+
+
+async def make_lost_labels(view: View, layout: Layout) -> None:
+    """Ends the epoch, if there are any. The next one brings the blocks back, and need not read again."""
+    if not (loss := lost_labels(view, layout)):
+        return
+    inputs = await job_inputs(view)
+    try:
+        try:
+            made = await _from_input(view, layout, inputs)
+        except Refused as refusal:
+            if refusal.code == "unseen":
+                await note_blind(view, inputs.sources, refusal)
+                raise Recover(loss) from None
+            raise InputError(str(refusal)) if refusal.code == "input" else refusal from None
+    except (InputError, Stall) as error:
+        reason = f"{loss}, and the input cannot take its place"
+        raise Stall(reason, quote=f"{reason} ({error})") from None
+
+    def commit(record: JobRecord) -> JobRecord:
+        assert record.layout is not None
+        record = replace(record, layout=replace(record.layout, dictionaries=made), waited_in=record.epoch)
+        return view.writer.noted(record, "made the lost labels again from the input")
+
+    await view.writer.write(commit)
+    raise Recover
+
+
+async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
+    await check_readers(view, inputs.sources)
+    for source in () if layout.grid.in_hash_order else inputs.sources:
+        readers(view, source)
+    await copies.place_blocks(view, layout)
+    if room.building_in_turn(view, layout.memory):
+        raise Stall("too few nodes are left to read all of it at once")
+    if not lost_version(view):  # Memory may not hold the blocks twice, but their workers' rows go with them.
+        await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))
+    await load_steps.fill_again(view, inputs, layout.grid, range(layout.grid.blocks))
+    epoch, sharding, blocks, shards = view.epoch, layout.sharding, by_node(view.blocks), by_node(view.owners)
+    path = stored_format.folder_path(epoch, stored_format.LAST_STEP, "dictionaries")
+
+    def build(node: Member) -> m.Build:
+        return m.Build(epoch, sharding, view.owners_of(blocks[node]), only_offers=True)
+
+    def save(node: Member) -> m.SaveDictionaries:
+        expected = {shard: layout.dictionaries.files[shard].checksum for shard in shards[node]}
+        return m.SaveDictionaries(epoch, sharding, tuple(shards[node]), path, expected=expected)
+
+    _, saved = await both(view.each(blocks, build), view.each(shards, save))
+    made = sums.folder_with_sums(view, path, {shard: own[shard] for own in saved.values() for shard in own})
+    return await durability.secured(view, made)
