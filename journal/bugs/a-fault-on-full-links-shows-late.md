@@ -31,7 +31,7 @@ Sending the heartbeat at the first complaint, without the 50 ms, made two kills 
 Four faults at the shuffle's end showed after **4.1, 5.1, 5.3 and 5.4 s**. The one of 5.1 s was traced: the machine had nothing large to send for 1.3 s, and the job went on meanwhile.
 So the 5 s hold from the first lost packet, which is when the stall begins. To find the fault sooner, idle paths would have to carry large packets.
 
-**Test.** `tests/simulation/test_late_stalls.py`.
+**Test.** `tests/simulation/test_late_stalls.py`. It and `test_faults_on_full_links.py` were run again after `fe49e0b7`, and pass. The runs in network namespaces were not repeated.
 
 **Cost.** A cut that a copy could get round by another keeper now shows as a stall too, and may set a node aside.
 
