@@ -20,6 +20,7 @@ from elastic_cp.cluster.ledger.ledger_peers import (
     current_reports,
 )
 from elastic_cp.cluster.ledger.lineages import Flaw, Report, Reports
+from elastic_cp.cluster.network.sockets import split_address
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core import distance, loss_consent
 from elastic_cp.protocol.core.peers import ask
@@ -28,19 +29,45 @@ from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.core.zones import ledger_notes
 
+CONNECT_S = 1.0
 UNAIDED_S = 10.0
 """For hosts that all answer to start by themselves, and for silent ones to answer before a refusal."""
 
 
 async def why_waiting(config: ClusterConfig, network: Network) -> list[str]:
-    """A line for each ledger host, and what to do. Nothing if none answers."""
+    """A line for each ledger host, and what to do. Nothing if none runs.
+
+    A host that runs is never given up for its silence, since a busy cluster or an upgrade looks the same.
+    """
     reports, _ = await _current_survey(config, network)
     hosts = ledger_hosts_of(config)
-    if not reports:
+    silent = [host for host in hosts if host.hostname not in reports]
+    mute = [host.hostname for host, runs in zip(silent, await every(map(_runs, silent)), strict=True) if runs]
+    if not (reports or mute):
         return []
     said = {name: _state(each, "ready") for name, each in reports.items()}
+    said |= dict.fromkeys(mute, "no answer, though it runs")
     states = [f"{host.hostname}: {said.get(host.hostname, 'no answer')}" for host in hosts]
+    if mute:
+        return [
+            *states,
+            f"{', '.join(mute)} may be busy or paused, or have another release or other keys",
+            "wait, or finish the upgrade of all machines and clients; restart a host that hangs",
+        ]
     return states + _advice(reports, len(hosts), f"elastic-cp cluster resume --cluster {config.path}")
+
+
+async def _runs(host: LedgerHost) -> bool:
+    """Whether its port takes a connection, which needs nothing of the process but that it exists."""
+    try:
+        async with distance.timeout(CONNECT_S):
+            stream, _ = await asyncio.get_running_loop().create_connection(
+                asyncio.Protocol, *split_address(host.gate_address)
+            )
+    except OSError:
+        return False
+    stream.abort()
+    return True
 
 
 async def members_out(config: ClusterConfig, network: Network) -> list[str]:
@@ -120,6 +147,12 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
         ]
     if full := sorted(name for name, each in reports.items() if each.lacks_room):
         return [f"make room on {', '.join(full)}, start any host that is down, and ask again"]
+    voters = [each for side in sides for each in side.values() if each.votes and not each.standing.is_learner]
+    if voters and 2 * len(voters) > (max(each.seats for each in voters) or hosts):
+        return [
+            "enough hosts are ready, so the ledger is busy, or its disks or its network are slow",
+            "wait, and try again; if that lasts, see to those, and restart one host at a time",
+        ]
     if (recovery_source := restart_rules.recovery_source(reports, hosts)) is None:
         names = [name for side in sides for name in side]
         disputed = [name for name in names if lineages.judged(name, reports, hosts).flaw == Flaw.DISPUTED]
@@ -148,12 +181,12 @@ def _advice(reports: Reports, hosts: int, command: str) -> list[str]:
                 f"{', '.join(empty)} have no log, and may have had saved work that the others lack",
                 f"put their logs back if you have them; or go on from what is left, with: {command}",
             ]
-        if len(reports) == hosts and all(each.votes for each in reports.values()):
-            return [
-                "all hosts are ready, so their disks or their network may be slow",
-                f"if those are sound, go on with: {command}",
-            ]
-        return [f"start any host that is down; or go on without those, with: {command}"]
+        if len(reports) == hosts > 2 * len(empty):
+            return ["all hosts answer, so the ledger starts by itself; wait, and try again"]
+        return [
+            "start every host that is down, as after an upgrade; only if one cannot be started,"
+            f" go on without it, with: {command}"
+        ]
     if 2 * len(empty) > hosts:
         return [
             f"{', '.join(empty)} have no log, and may have had saved work that the others lack;"
