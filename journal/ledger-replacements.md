@@ -39,9 +39,25 @@ Real etcd 3.4.23 on loopback, on a busy machine, one run each. Under a client th
 None of 119 writes was lost or repeated, and the longest gap between two was 1.5 s. A replacement took 5.8 to 9.0 s with the new host's start, and 20.6 s when the old host was paused, since a read that goes to it waits for 10 s.
 Two dead hosts of five were replaced by two commands at once.
 
+## Adding before removing
+
+At first a running host left as soon as it heard of its replacement. Until the new one voted, a ledger of three [survived no further fault](bugs/a-fault-during-a-replacement-stops-a-ledger-of-three.md), and with a mistyped name that could be long.
+
+| Option | |
+|---|---|
+| C votes on, but is no longer in the list | Built earlier. It lost ten confirmed writes, since a restart did not wait for C. |
+| A new field in the entry, which names the leaving host | Reasoned. An earlier release rewrites its cluster file without the field, and its list then never again equals the others'. |
+| The command commits both steps | Reasoned. An interrupted command would leave four hosts for good. |
+| Remove C's seat, and then drop it from the list | Reasoned. In between, C takes itself for a wiped member and joins again. |
+| **Two entries of the old shape** | Chosen. The command commits "beside C: D", which earlier releases ignore. D commits "C: D" once it votes, and once the hosts that stay are a majority of all four seats. |
+
+Between the second entry and the removal of C's seat, a majority is three of four. If C stopped at once and D then failed, A and B would be stuck. So C votes until the seat is gone, and every member tries to remove it. That is safe where the first attempt was not, since any three of four seats include two of A, B and D.
+
+The two models of restarts now also run with four hosts, and find no order that takes the ledger back. We had guessed that four hosts which all answer can always vote their way back. They cannot if two lag, since only one of those may vote; the newest log then goes on alone, without the operator. The models do not change the number of hosts within one story. Real etcd does so in the tests.
+
 ## Limits
 
-- A running host leaves before the new one joins, as with a replacement under the same name. Until then a ledger of three [survives no further fault](bugs/a-fault-during-a-replacement-stops-a-ledger-of-three.md), and C's log counts as lost. For the same reason a single host cannot be replaced.
+- A single host cannot be replaced. A host that is already dead loses its seat before the new one joins.
 - If all hosts lost power in the seconds between the swap and their hearing of it, they still waited for C. That is [mended](bugs/a-power-cut-after-a-replacement-waited-for-the-old-host.md).
 - The two models of restarts do not include replacements. The tests also pass on etcd 3.5.30.
 

@@ -1,6 +1,6 @@
 # A ledger of three survives no further fault during `cluster replace`
 
-Status: open.
+Status: fixed.
 Cases: none
 
 **Found** in [the design's own limits](../ledger-replacements.md#limits).
@@ -12,6 +12,6 @@ Cases: none
 **A failed attempt.** In `experiments/old_ledger_host_votes_on.patch`, the old member votes until the new one serves. That alone did not help: no write was confirmed in 120 s, since clients need two members' answers and no longer ask the old host.
 Once they asked it too, ten writes were confirmed with a second host down. Then all lost power, and the first host came back with an old disk. The ledger started by itself **without those ten writes**, which only the old host still had. A stop is better than that.
 
-**Left to try.** Make the new host a fourth one first, and drop the old one once the new one votes, so that a restart waits for both. That needs a new format of the cluster file, and models of restarts with a changing number of hosts. It was not built.
+**Fix.** The new host is [added as a fourth one first](../ledger-replacements.md#adding-before-removing), so a restart waits for both.
 
-**Test.** `a_ledger_of_three_survives_a_fault_before_the_new_host_has_joined` in `tests/cluster/test_ledger_replacement.py` is an expected failure.
+**Test.** `a_ledger_of_three_survives_a_fault_before_the_new_host_has_joined` in `tests/cluster/test_ledger_replacement.py` was an expected failure. It now also plays the story that sank the first attempt.

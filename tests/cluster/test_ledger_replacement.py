@@ -166,18 +166,54 @@ def test_only_a_whole_list_that_continues_the_known_one_is_believed(tmp_path):
     assert config.ledger_hosts == ["d:1", "e:1", "c:1"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/a-fault-during-a-replacement-stops-a-ledger-of-three.md")
 def test_a_ledger_of_three_survives_a_fault_before_the_new_host_has_joined(tmp_path):
     async def is_serving():
         async with connect(machines.config) as (_, ledger):
             return await serves(ledger)
 
-    _, second, old, new = machines = Machines(tmp_path, 4, nodes=0)
+    first, second, old, new = machines = Machines(tmp_path, 4, nodes=0)
+    files = own_files(machines)
+    machines.remove(new)
+    with machines:
+        kill(*machines)
+        backup = shutil.copytree(first.data_dir / "etcd", tmp_path / "backup")
+        start(*machines, until="this member serves")
+        with pytest.raises(ElasticError, match="does not serve yet"):
+            replace_ledger_host(files[new], old.address, new.address, timeout=0)
+        eventually(lambda: all(new.address in hosts_in(files[each]) for each in machines))
+        second.kill()
+        assert uvloop.run(is_serving())
+        assert count_up(machines) == 1
+
+        # The write is on the first and the old host. All lose power, and the first gets an older disk.
+        kill(first, old)
+        shutil.rmtree(first.data_dir / "etcd")
+        shutil.copytree(backup, first.data_dir / "etcd")
+        machines.append(new)
+        new.start()
+        start(first, second, until=f"may have a newer log; no answer from {old.address}")
+        start(old, until="this member serves")
+        replace_ledger_host(machines.path, old.address, new.address)
+        assert old.process.wait(60) and "has been replaced" in old.log()
+        assert count_up(machines) == 2
+        first.kill()
+        assert count_up(machines) == 3
+
+
+def test_a_mistyped_name_gives_way_while_the_old_host_serves_on(tmp_path):
+    first, second, old, mistyped, new = machines = Machines(tmp_path, 5, nodes=0)
+    machines.remove(mistyped)
     machines.remove(new)
     with machines:
         with pytest.raises(ElasticError, match="does not serve yet"):
-            replace_ledger_host(machines.path, old.address, new.address, timeout=0)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            old.process.wait(90)
+            replace_ledger_host(machines.path, old.address, mistyped.address, timeout=0)
+        with pytest.raises(InputError, match=f"replace {mistyped.address} if it will not start"):
+            replace_ledger_host(machines.path, old.address, new.address)
+        with pytest.raises(ElasticError, match="first let"):
+            replace_ledger_host(machines.path, first.address, new.address)
+        machines.append(new)
+        replace_ledger_host(machines.path, mistyped.address, new.address, on_recorded=new.start)
+        assert hosts_in(machines.path) == [first.address, second.address, new.address]
+        assert old.process.wait(60) and "has been replaced" in old.log()
         second.kill()
-        assert uvloop.run(is_serving())
+        assert count_up(machines) == 1

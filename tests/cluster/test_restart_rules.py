@@ -165,7 +165,7 @@ def explore(count, moves):
     return seen
 
 
-@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("count", [3, 4, 5])
 def test_no_order_takes_the_ledger_back(count):
     assert len(explore(count, EVERY_MOVE)) > 100
 
@@ -179,13 +179,23 @@ def test_hosts_that_all_answer_serve_unaided_if_one_at_most_is_being_replaced(co
             assert any(map(list, map(majorities, [hosts, *admissions(hosts)]))), hosts
 
 
+def test_four_hosts_that_all_answer_serve_unaided_in_the_middle_of_a_replacement():
+    """If two of four seats lag, the newest log goes on alone."""
+    for hosts in explore(4, (admissions, service, faults)):
+        is_joining = any(host.is_learner and host.votes for host in hosts)
+        if sum(not (host.log and host.seated) or host.is_learner for host in hosts) <= 1 and not is_joining:
+            assert any([*majorities(then), *going_on_alone(then)] for then in [hosts, *admissions(hosts)]), (
+                hosts
+            )
+
+
 def test_three_hosts_that_all_answer_serve_unaided_after_any_resumptions_too():
     for hosts in explore(3, EVERY_MOVE):
         if sum(not host.log for host in hosts) <= 1 and not any(host.is_learner for host in hosts):
             assert any([*majorities(then), *going_on_alone(then)] for then in [hosts, *admissions(hosts)])
 
 
-@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("count", [3, 4, 5])
 @pytest.mark.parametrize(
     "bug",
     [

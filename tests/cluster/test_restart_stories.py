@@ -178,7 +178,7 @@ def tell(count):
     return sum((Story(seed, count).tell() for seed in range(1500)), Counter())
 
 
-@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("count", [3, 4, 5])
 def test_no_story_takes_the_ledger_back(count):
     met = tell(count)
     assert all(met[each] > 10 for each in ("commits", "fork", "gave up", ("unasked", Flaw.AHEAD))), met

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from elastic_cp.cluster.ledger.replacements import Replacement
+from elastic_cp.cluster.ledger.replacements import Replacement, hosts_after
 from elastic_cp.cluster.storage import files, json_files
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.folders import DataFolder, Declaration
@@ -47,10 +47,7 @@ class ClusterFile(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True,
     local_memory: int | None = None
 
     def hosts_after(self, replacements: tuple[Replacement, ...]) -> tuple[str, ...]:
-        hosts = self.ledger_hosts
-        for each in replacements:
-            hosts = tuple(each.new if host == each.old else host for host in hosts)
-        return hosts
+        return hosts_after(self.ledger_hosts, replacements)
 
     def declaration(self) -> Declaration:
         """Of the folders on disks."""

@@ -178,15 +178,19 @@ async def _serve(config: ClusterConfig, data_dir: Path, options: MachineOptions,
         await cluster_identity.note_ledger(config, data_dir)
         await asyncio.Future()
 
+    async def until_renamed(member: EtcdMember | None) -> None:
+        found_at = known[ledger_host.hostname] if ledger_host else None
+        await _until_another_host(config, data_dir, options, ledger_host, found_at)
+        if member and ledger_host and ledger_host not in ledger_hosts_of(config):
+            await member.until_dispensable()
+            log.warning("%s has been replaced as a ledger host, so its member stops", ledger_host.hostname)
+
     lock = await _claim(data_dir)
     try:
         log.info("starting %d nodes%s on %s", len(nodes), " and a ledger member" if etcd else "", address)
-        member = [EtcdMember(config, etcd, records, options.zone or "").run()] if etcd else []
-        telling = [host_list.keep_ledger_current(config)] if etcd else []
-        renamed = _until_another_host(
-            config, data_dir, options, ledger_host, known[ledger_host.hostname] if ledger_host else None
-        )
-        await _while_unchanged(disks, follow_node_disks(), renamed, *member, *telling)
+        member = EtcdMember(config, etcd, records, options.zone or "") if etcd else None
+        serving = [member.run(), host_list.keep_ledger_current(config)] if member else []
+        await _while_unchanged(disks, follow_node_disks(), until_renamed(member), *serving)
     finally:
         os.close(lock)
     if disks.have_changed():
@@ -219,7 +223,6 @@ async def _until_another_host(
         await asyncio.sleep(LOOK_EVERY_S)
         hosts = ledger_hosts_of(config)
         if current and current not in hosts:
-            log.warning("%s has been replaced as a ledger host, so its member stops", current.hostname)
             return
         if hosts != unlikely or turn % 10 == 0:
             is_another, is_unlikely = await asyncio.to_thread(look, [host.hostname for host in hosts])

@@ -1,8 +1,8 @@
 """Keeps this machine's etcd member running, and replaces it when its data is lost or cannot be used.
 
-with a log         vote when `resuming` allows it
+with a log         vote when `restart_rules` allows it
 no log             take part in the founding, or else join as a learner, with a vote once it has caught up
-a flaw, or a lineage  that is not the one that serves: set the log aside, but only while the others serve
+a flaw, or a lineage that does not serve: set the log aside, but only while the others serve
 another ledger's   stay out, and leave the data alone
 a missing disk     stay out, since the disk would hide this log, and its absence bring the log back
 a replaced disk    its log never counts: set it aside while the others serve
@@ -26,10 +26,10 @@ from elastic_cp.cluster.ledger import (
     bootstrap,
     database_comparison,
     etcd_log,
+    handover,
     host_list,
     key_checksum,
     lineages,
-    replacements,
     restart_rules,
     source_checks,
     stuck_leader,
@@ -85,7 +85,6 @@ class EtcdMember:
         self._own_address = sockets.join_address(etcd.listen, etcd.host.port)
         self._network = TcpNetwork(config.key, config.caller_tls)
         self._peers = LedgerPeers(config, self._network, etcd.host)
-        self._count = len(self._peers.hosts)
         self._votes = False
         """It outlasts restarts of etcd alone, unless the data has changed for the worse meanwhile."""
         self._is_resuming = False
@@ -101,6 +100,21 @@ class EtcdMember:
             self._listeners = [sockets.listen(each, etcd.host.founding_port) for each in etcd.addresses]
         except OSError as error:
             raise InputError(f"this machine cannot serve the ledger: {error}") from error
+
+    @property
+    def _count(self) -> int:
+        return len(self._config.ledger_hosts)
+
+    async def until_dispensable(self) -> None:
+        """Returns once a replaced host may stop. One that gave way votes until it has no seat."""
+        has_seat = handover.has_given_way(self._config, self._etcd.host)
+        while has_seat and self._votes:
+            try:
+                async with self._peers.ledger(self._peers.hosts) as others:
+                    await handover.unseat_former_hosts(self._config, others)
+                has_seat = False
+            except LedgerUnavailable:
+                await asyncio.sleep(RETRY_S)
 
     async def run(self) -> None:
         await asyncio.to_thread(self._folder.inspect)
@@ -321,7 +335,7 @@ class EtcdMember:
             await self._resume(Resume(self._me, loses_history=False), reports)
 
     async def _settle_in(self) -> None:
-        """Has a learner promoted, which etcd refuses until it has caught up. Never returns."""
+        """Has a learner promoted once it has caught up, and then sees to replacements. Never returns."""
         while True:
             await asyncio.sleep(RETRY_S)
             with contextlib.suppress(LedgerUnavailable, OSError):
@@ -337,10 +351,13 @@ class EtcdMember:
                 async with self._peers.ledger(host.hostname for host in self._peers.others) as others:
                     me = {"ID": status["header"]["member_id"]}
                     await others.gateway.post("cluster/member/promote", me)
-        await asyncio.Future()
+        while True:
+            with contextlib.suppress(LedgerUnavailable, OSError):
+                await handover.advance(self._config, self._peers, (await self._report()).seats)
+            await asyncio.sleep(LOOK_EVERY_S)
 
     async def _prepare(self) -> tuple[Sequence[LedgerHost], str | None]:
-        """Waits until etcd may start. Returns its peer members, and the token if it is a founder."""
+        """Waits until etcd may start. Returns the other members, and the token if it is a founder."""
         hosts = list(self._peers.hosts.values())
         if etcd_log.has_log(self._etcd.folder):
             if self._votes and not await self._is_overruled(await self._reports()):
@@ -472,13 +489,11 @@ class EtcdMember:
         )
         mine, present = self._etcd.host.peer_url, {self._peers.host(name).peer_url for name in reports}
         async with self._peers.ledger(serving) as others:
-            listing, _ = await others.gateway.post("cluster/member/list", {})
-            # After the listing, so that no seat in it comes from a replacement that is unknown here.
-            self._config.learn(replacements.decode(await others.read(self._config.replacements_key())))
+            members = await handover.current_members(self._config, others)
             hosts = self._peers.hosts
             if mine not in (named := {host.peer_url for host in hosts.values()}):
                 raise LedgerUnavailable("this host has been replaced")
-            for member in listing["members"]:
+            for member in sorted(members, key=lambda each: each["peerURLs"][0] in named):
                 (url,) = member["peerURLs"]
                 # etcd takes one learner at a time. A host that the file no longer names has been replaced.
                 if url == mine or url not in named or (member.get("isLearner") and url not in present):

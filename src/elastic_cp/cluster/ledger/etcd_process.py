@@ -11,7 +11,7 @@ import subprocess
 import sys
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from elastic_cp.cluster.config import ClusterConfig, Keys
@@ -77,7 +77,8 @@ def _without_etcd_settings() -> dict[str, str]:
 class LedgerHost:
     """A machine that runs a member of the ledger."""
 
-    member_name: str
+    member_name: str = field(compare=False)
+    """By its place in the list, which changes if it was added beside another."""
     hostname: str
     port: int
 
@@ -184,7 +185,7 @@ class EtcdProcess:
         peer_tls = tls | {"cert-file": peer_certificate, "trusted-ca-file": peer_authority}
         experimental = "experimental-" if self.program.release < (3, 6) else ""
         return {
-            "name": self.host.member_name,
+            "name": next((host for host in members if host == self.host), self.host).member_name,
             "data-dir": self.folder,
             "listen-client-urls": _urls(self.addresses, self.host.port),
             "listen-peer-urls": _urls([self.listen], self.host.port + 1),

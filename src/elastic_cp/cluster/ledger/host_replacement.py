@@ -1,8 +1,10 @@
 """Replaces a ledger host by one with another name, while the ledger serves.
 
 1. The command checks that the hosts which stay are a majority, and commits the replacement with one swap.
-2. Every machine learns of it, and writes it into its cluster file. The old host stops its member.
-3. Once the hosts that serve have written it, the new host removes the old one's seat and joins as a learner.
+   If the old host still serves, that only adds the new one beside it.
+2. Every machine learns of it, and writes it into its cluster file.
+3. Once the hosts that serve have written it, the new host joins as a learner, and gets its vote.
+4. An old host that served until then gives way, as `handover.py` says. Any other lost its seat in step 3.
 
 Only the first step needs the command, so it can be interrupted and repeated. Hosts count each other's
 reports only if they know of the same replacements, so the former hosts never again "all answer".
@@ -18,7 +20,7 @@ from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost, ledger_hosts_of
 from elastic_cp.cluster.ledger.ledger_peers import ask_reports, current_reports
 from elastic_cp.cluster.ledger.operator_commands import member_serves, why_waiting
-from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
+from elastic_cp.cluster.ledger.replacements import BESIDE, Replacement, decode, encode, unfinished
 from elastic_cp.cluster.network import sockets
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.ports import LedgerUnavailable
@@ -62,6 +64,11 @@ async def _commit(config: ClusterConfig, ledger: EtcdLedger, old: str, new: str)
                 f"{config.path} has other replacements than the ledger; copy a ledger host's file"
             )
         known, hosts = config.replacements, {host.hostname: host for host in ledger_hosts_of(config)}
+        if (due := unfinished(known)) and sockets.split_address(due.old)[0] == old:
+            if due.new == new:
+                return
+            added = sockets.split_address(due.new)[0]
+            raise InputError(f"{added} is to replace {old} already; replace {added} if it will not start")
         if old not in hosts:
             made = [(sockets.split_address(each.old)[0], each.new) for each in known]
             if (old, new) in made and new in config.ledger_hosts:
@@ -71,7 +78,9 @@ async def _commit(config: ClusterConfig, ledger: EtcdLedger, old: str, new: str)
             raise InputError(f"{name} is a ledger host already")
         leaving = hosts.pop(old)
         await _require_majority(config, ledger, list(hosts.values()), old)
-        longer = (*known, Replacement(leaving.client_address, new))
+        if (is_serving := await member_serves(config, leaving)) and due:
+            raise ElasticError(f"nothing was changed; first let {due.new} take the place of {due.old}")
+        longer = (*known, Replacement(BESIDE * is_serving + leaving.client_address, new))
         if await ledger.swap(config.replacements_key(), entry.revision if entry else 0, encode(longer)):
             config.learn(longer)
             return
@@ -92,14 +101,29 @@ async def _require_majority(
 
 async def until_serving(config: ClusterConfig, host: LedgerHost, timeout: float) -> None:
     deadline = now() + timeout
-    while not await member_serves(config, host):
+    while not (await member_serves(config, host) and await _is_recorded(config, host)):
         if now() >= deadline:
             async with connect(config) as (network, _):
                 report = (await ask_reports(network, [host])).get(host.hostname)
             silent = f"no answer; start `elastic-cp node` there, with a copy of {config.path} and the keys"
             why = (report.complaint or "it is catching up") if report else silent
+            state = f"does not serve yet: {why}"
+            if await member_serves(config, host):
+                state = "the old host is still needed, until the others serve and have recorded the change"
             raise ElasticError(
-                f"{host.hostname} is a ledger host now, but does not serve yet: {why};"
-                " repeat this command to wait again"
+                f"{host.hostname} is a ledger host now, but {state}; repeat this command to wait again"
             )
         await asyncio.sleep(RETRY_S)
+    await host_list.record(config)
+
+
+async def _is_recorded(config: ClusterConfig, new: LedgerHost) -> bool:
+    """Whether the old host has given way, and no host that answers would wait for it or counts its seat."""
+    async with connect(config) as (network, _):
+        reports = await current_reports(config, network)
+    if due := unfinished(config.replacements):
+        return due.new != new.client_address
+    hosts = tuple(config.ledger_hosts)
+    return all(
+        each.hosts_on_file == hosts and each.seats <= len(hosts) for each in reports.values() if each.votes
+    )
