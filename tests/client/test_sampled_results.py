@@ -38,7 +38,8 @@ def test_parts_find_the_same_sample(tmp_path, loss):
 
     path = tmp_path / "out/result.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"sampling": "margins"}))
-    assert not verify(tmp_path / "out", files).agrees
+    with pytest.raises(elastic_cp.InputError, match="no longer drawn"):
+        verify(tmp_path / "out", files)
 
 
 def test_a_fit_above_one_fails_whatever_its_standard_error(tmp_path):

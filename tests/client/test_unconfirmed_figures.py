@@ -31,7 +31,7 @@ def test_a_wrong_figure_is_caught(tmp_path, loss, figure):
         assert any(figure.replace("_", " ") in each for each in complaints) == bool(error)
 
 
-@pytest.mark.parametrize("sampling", ["margins", "model", "strata"])
+@pytest.mark.parametrize("sampling", ["model", "strata"])
 @pytest.mark.parametrize(
     ("other", "is_confirmed"),
     [

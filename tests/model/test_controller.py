@@ -59,12 +59,6 @@ def test_a_flat_loss_converges_at_once():
     assert run(controller_for(), lambda _: report()) == (Verdict.CONVERGED, 3)
 
 
-@pytest.mark.parametrize("stage", ["explore", "search", "train", "settle", "check", "finish"])
-def test_a_memory_of_the_first_format_resumes(stage):
-    memory = msgspec.msgpack.encode({"format": 1, "stage": stage, "stalls": 2, "losses": [3.0, 2.0]})
-    assert run(controller_for(memory), lambda _: report())[0] is Verdict.CONVERGED
-
-
 @pytest.mark.parametrize(("gain", "verdict"), [(1e-4, Verdict.CONTINUE), (2e-5, Verdict.CONVERGED)])
 def test_a_pace_that_would_gain_over_one_per_cent_in_200_passes_is_not_rest(gain, verdict):
     assert run(controller_for(), lambda step: report(1 + gain * step))[0] is verdict

@@ -4,7 +4,6 @@ import math
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.losses import loss_named
@@ -54,14 +53,6 @@ def test_a_tensor_with_few_absent_cells_is_summed_exactly():
     data = random.poisson(full(factors)) * (random.random((60, 40, 30)) < 0.99)
     loss, variance, _, _ = by_workers(partitioned(data, (1, 1, 1)), Settings(rank=2, loss="huber"), factors)
     assert (loss, variance) == (pytest.approx(total_loss("huber", data, factors)), 0)
-
-
-def test_a_job_of_an_earlier_release_keeps_its_sample():
-    factors, data = clusters("huber")
-    tensor, settings = partitioned(data, (1, 1, 1, 1)), Settings(rank=GROUPS, loss="huber")
-    earlier = replace(tensor.problem(settings), sampling="margins")
-    tensor.problem = lambda _: earlier
-    assert by_workers(tensor, settings, factors)[0] == pytest.approx(1182.6548, rel=1e-6)
 
 
 def test_no_estimate_is_better_than_the_saturated_model():

@@ -61,14 +61,13 @@ def test_the_sampled_fit_is_that_over_all_cells(monkeypatch, name, kind):
     assert null_again == pytest.approx(null, rel=1e-9)
 
 
-@pytest.mark.parametrize("sampling", ["margins", "model"])
 @pytest.mark.parametrize("name", ["beta", "poisson-log"])
-def test_an_earlier_releases_sample_is_found_again(monkeypatch, name, sampling):
+def test_an_earlier_releases_sample_is_found_again(monkeypatch, name):
     monkeypatch.setattr(zeros, "EXACT_TENSOR_CELLS", 0)
     monkeypatch.setattr(zeros, "TENSOR_SAMPLE", 0)
     factors, data = skewed(name, "plain", 0)
     tensor, settings = partitioned(data, (2, 1, 1)), Settings(rank=RANK, loss=name)
-    earlier = replace(tensor.problem(settings), sampling=sampling)
+    earlier = replace(tensor.problem(settings), sampling="model")
     tensor.problem = lambda _: earlier
     np.testing.assert_allclose(
         by_recomputation(tensor, settings, factors, data), by_workers(tensor, settings, factors), rtol=1e-3

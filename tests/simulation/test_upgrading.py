@@ -1,32 +1,32 @@
-"""A running job whose record looks as a release without a search left it."""
+"""A running job whose record looks as a release that sampled by the margins left it."""
 
 from msgspec.structs import replace
 
 from tests.simulation import users
-from tests.simulation.scenarios import finished, scenario, training, written
+from tests.simulation.scenarios import finished, scenario, training
 
 
-async def released_job(world, **options):
-    def as_released(record):
-        manifests = tuple(replace(each, objective=None) for each in record.manifests)
-        return replace(record, manifests=manifests, searches={}, epoch=record.epoch + 1)
+async def as_released(world, job):
+    def change(record):
+        layout = replace(record.layout, problem=replace(record.layout.problem, sampling="margins"))
+        return replace(record, layout=layout, epoch=record.epoch + 1)
 
-    job = await training(world, exchanges=40, **options)
-    await world.when(written(lambda record: record.version == 4))
-    before = await world.control.update(job, as_released)
-    return before, await finished(world, job)
+    return await world.control.update(job, change)
 
 
 @scenario()
-async def test_it_searches_and_keeps_its_history(world):
-    before, after = await released_job(world)
-    assert after.state == "converged" and after.searches[after.rank].standings.done
-    assert after.history[: len(before.history)] == before.history
+async def test_it_begins_again_and_keeps_its_history(world):
+    before = await as_released(world, await training(world, exchanges=40))
+    after = await finished(world, before.id)
+    assert (after.state, after.run) == ("converged", 1)
+    assert after.versions[: len(before.versions)] == before.versions
 
 
 @scenario()
-async def test_it_goes_back_to_the_released_version_if_the_new_fit_is_worse(world):
-    _, after = await released_job(world, ridge=1.0)
-    assert any("below version 1;" in event.text for event in after.events)
-    exported = (await users.export(world, after.id)).manifest
-    assert exported.score.loss == after.history[0].loss
+async def test_without_its_input_it_fails_and_keeps_its_version(world):
+    job = await training(world, exchanges=40)
+    world.is_input_deleted = True
+    before = await as_released(world, job)
+    await users.until(world, lambda: world.records[job].state == "failed")
+    assert (await users.export(world, job)).manifest.version == before.version
+    await world.control.delete(job)

@@ -13,6 +13,8 @@ from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
 LASTING = ("job", "state", "version", "loss", "fit", "rank", "modes", "shape", "nnz", "inputs")
+RESTARTED = ("55dcf9d", "56597c8", "3c045e6", "b34adea")
+"""The releases whose unfinished fits begin again."""
 
 
 class Desk:
@@ -75,7 +77,8 @@ class Desk:
 
         resumed = self.results["running"]
         assert resumed.loss <= self.versions["running"][-1]["loss"]
-        assert sum(" nonzeros of " in event.text for event in resumed.summary.events) == 1
+        loads = sum(" nonzeros of " in event.text for event in resumed.summary.events)
+        assert loads == 1 + (self.release.commit in RESTARTED)
         assert self.results["queued"].fit > 0.99 * self.results["finished"].fit
         assert self.results["queued warm"].summary.warm_start.job == self.jobs["finished"]
         for job in jobs.values():
@@ -135,4 +138,5 @@ def test_machines_with_etcd(release, tmp_path):
         assert desk.results["running"].fit > 0.98 * desk.results["queued"].fit
         # The stored blocks were used, so the input was not read again.
         before, after = Result(tmp_path / "running"), desk.results["running"]
-        assert "loading" not in [event.text for event in after.summary.events[len(before.summary.events) :]]
+        since = [event.text for event in after.summary.events[len(before.summary.events) :]]
+        assert ("loading" in since) == (release.commit in RESTARTED)

@@ -12,7 +12,8 @@ EPSILON = 1e-10
 """Added to the model under a logarithm, for counts and binary data, unless the tensor needs a smaller one."""
 Sampling = Literal["margins", "model", "strata"]
 """How the absent cells' cost is estimated. New jobs sum the heaviest cells, and sample the rest by the model.
-Earlier ones sampled all, by the model or by the margins, and are scored and verified so."""
+Earlier ones sampled all by the model, and are scored and verified so. A sample by the margins, from before
+that, is no longer drawn."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):

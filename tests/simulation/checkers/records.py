@@ -258,7 +258,7 @@ class RecordChecker:
         remembered = msgspec.json.decode(manifest.controller, type=counting.Memory).exchanges
         if not sequences == list(manifest.sequences) == remembered:
             self._complain(f"P2: the center holds {sequences} exchanges; steps named {manifest.sequences}")
-        line = (record.id, record.run, manifest.rank, record.unsearched)
+        line = (record.id, record.run, manifest.rank)
         before = self._last_exchanges.get(line, {})
         if manifest.repeats is None and not all(
             exchange.follows(before.get(block, ORIGIN)) for block, exchange in last.items()

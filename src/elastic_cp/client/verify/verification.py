@@ -78,6 +78,10 @@ def total_of(recomputation: Recomputation, total: float | None = None) -> tuple[
 
 def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomputation:
     summary = result.summary
+    if summary.sampling == "margins" and summary.standard_error:
+        raise InputError(
+            "an earlier release estimated this loss from a sample that is no longer drawn; fit it again"
+        )
     return Recomputation(
         msgspec.convert(summary.options, Settings),
         list(pool.map(lambda mode: result.stored(mode).matrix(), result.modes)),
@@ -105,7 +109,7 @@ def judge(
 ) -> Verification:
     """Compares the reported figures with those that were recomputed, which are the ones that are not None."""
     loss, error = score.loss, math.sqrt(score.variance)
-    redrawn = REDRAWN * error if summary.sampling != "margins" else 0.0
+    redrawn = REDRAWN * error
     null_size = abs(summary.null_loss if null is None else null)
     # A near-perfect fit has a loss near zero, which is only known to a share of the null loss.
     # And one whose terms cancel is only known to a share of its deviance.
@@ -130,8 +134,7 @@ def judge(
         fit,
         FIT_TOLERANCE * max(1.0, abs(fit)) + abs(baseline.fit(loss + redrawn) - fit),
     )
-    if summary.sampling != "margins" or not 0 <= summary.standard_error < math.inf:
-        checks["standard error"] = (summary.standard_error, error, 2 * REDRAWN * error + 1e-12 * scale)
+    checks["standard error"] = (summary.standard_error, error, 2 * REDRAWN * error + 1e-12 * scale)
     checks["number of nonzeros"] = (summary.nnz, nnz, 0)
     checks["number of superseded rows"] = (
         summary.superseded_rows,

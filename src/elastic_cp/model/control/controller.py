@@ -552,8 +552,7 @@ def _starting_steps(problem: Problem) -> int:
 
 
 def _recall(saved: bytes | None) -> Memory:
-    """A center that was saved with format 1 is a model like any other, so training starts afresh from it."""
-    stored_format = msgspec.msgpack.decode(saved)["format"] if saved else 1
-    if stored_format not in (1, FORMAT):
-        raise ValueError(f"the controller's state has format {stored_format}, not {FORMAT}")
-    return msgspec.msgpack.decode(saved, type=Memory) if saved and stored_format == FORMAT else Memory()
+    memory = msgspec.msgpack.decode(saved, type=Memory) if saved else Memory()
+    if memory.format != FORMAT:
+        raise ValueError(f"the controller's state has format {memory.format}, not {FORMAT}")
+    return memory

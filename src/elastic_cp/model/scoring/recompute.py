@@ -188,7 +188,7 @@ class Recomputation(EntrySums):
         else:
             self._null_if_absent = self._null_cost(blocks, map_with)
             baseline = Baseline(self._null_if_absent + self._null_at_nonzeros(total, map_with), reference)
-        return baseline.possible(score) if self._sampling != "margins" else score, baseline
+        return baseline.possible(score), baseline
 
     def without_the_sample(self, map_with: Map = map) -> SecondSum:
         """From every cell if that is affordable, and otherwise from another sample. After `result`."""
@@ -240,11 +240,7 @@ class Recomputation(EntrySums):
             for mode, layer in enumerate(layers):
                 if mask and mode in mask.modes and len(self._layers[mode]) > 1:
                     mask = mask.taken(mode, np.arange(layer.start, layer.stop))
-            guidance = (
-                Guidance(fullness, lambda: self.anchors.within(layers), self._deviance)
-                if sampling != "margins"
-                else None
-            )
+            guidance = Guidance(fullness, lambda: self.anchors.within(layers), self._deviance)
             heavy = heavy_count(margins, total, self.nnz, self._blocks) if sampling == "strata" else None
             return AllCells(
                 seed, block, self._blocks, margins, least_draws, guidance=guidance, mask=mask, heavy=heavy

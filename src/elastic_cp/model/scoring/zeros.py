@@ -98,14 +98,10 @@ class AllCells:
 
     @classmethod
     def of_block(cls, problem: Problem, index: int, block: Block, margins: Sequence[Array]) -> "AllCells":
-        nnz, guidance = problem.totals.nnz, None
-        if problem.sampling != "margins":
-            chance = anchors.chance(problem.shape, problem.grid, nnz)
-            guidance = Guidance(
-                nnz / math.prod(problem.shape),
-                functools.cache(lambda: anchors.of_block(block, chance)),
-                problem.deviance,
-            )
+        nnz = problem.totals.nnz
+        chance = anchors.chance(problem.shape, problem.grid, nnz)
+        witnesses = functools.cache(lambda: anchors.of_block(block, chance))
+        guidance = Guidance(nnz / math.prod(problem.shape), witnesses, problem.deviance)
         margins = full_margins(block, margins, problem)
         heavy = heavy_count(margins, full_total(problem, block), nnz, problem.blocks)
         return cls(

@@ -175,19 +175,7 @@ class Control:
                 raise InputError(
                     f"job {job} is not restarted, since it changes a dataset; repeat the command"
                 )
-            fresh = replace(record, state="queued", reason=None, bad_input=False, setbacks=0, seconds={})
-            fresh = replace(
-                fresh,
-                run=record.run + 1,
-                epoch=record.epoch + 1,
-                waited_in=record.epoch + 1,
-                layout=None,
-                searches={},
-                manifests=(),
-                restarted_after=record.version or 0,
-                holds={},
-                memory_kills=(),
-            )
+            fresh = replace(record.restarted(), restarted_after=record.version or 0)
             return self._noted(fresh, "restarted from the input")
 
         return await self.update(job, change)

@@ -377,8 +377,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """By rank."""
     manifests: tuple[Manifest, ...] = ()
     """The versions whose files are kept, oldest first."""
-    unsearched: int = 0
-    """Versions up to this one are from a release without a search. No epoch starts from them."""
     history: tuple[Version, ...] = ()
     restarted_after: int = 0
     """Versions up to this one were given up by a restart. They stay in the history only for the numbering."""
@@ -458,7 +456,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self._latest_of(self.rank) if self.manifests else None
 
     def _latest_of(self, rank: int) -> Manifest | None:
-        own = [each for each in self.manifests if each.rank == rank and each.version > self.unsearched]
+        own = [each for each in self.manifests if each.rank == rank]
         return own[-1] if own else None
 
     @property
@@ -519,6 +517,25 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             bad_input=bad_input,
             layout=layout,
             searches=searches,
+        )
+
+    def restarted(self) -> "JobRecord":
+        """The record of a job that begins again from its input. The history stays."""
+        return msgspec.structs.replace(
+            self,
+            state="queued",
+            reason=None,
+            bad_input=False,
+            setbacks=0,
+            seconds={},
+            run=self.run + 1,
+            epoch=self.epoch + 1,
+            waited_in=self.epoch + 1,
+            layout=None,
+            searches={},
+            manifests=(),
+            holds={},
+            memory_kills=(),
         )
 
     def erased(self) -> "JobRecord":

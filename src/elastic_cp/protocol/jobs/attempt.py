@@ -26,6 +26,7 @@ from elastic_cp.protocol.epochs.view import (
     Recover,
     View,
 )
+from elastic_cp.protocol.jobs import old_fits
 from elastic_cp.protocol.listing.readers import note_blind
 from elastic_cp.protocol.load import copies, load_steps, room
 from elastic_cp.protocol.search import generation_steps
@@ -87,6 +88,7 @@ class Attempt:
         await self.view.open()
         await job_lists.load(self.view)
         if layout := self._writer.record.layout:
+            await old_fits.restart_if_old(self.view, layout)
             return epoch_start.require_files(self.view, layout)
         self._writer.enter("list")
         async with self._past_blind_machines():

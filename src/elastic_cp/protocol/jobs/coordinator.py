@@ -43,7 +43,6 @@ from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.jobs.attempt import MOST_FRUITLESS_EPOCHS, Attempt
 from elastic_cp.protocol.jobs.epoch_monitor import Watch
 from elastic_cp.protocol.jobs.evacuation import is_past_input
-from elastic_cp.protocol.jobs.old_fits import upgraded
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.messages import Ready, Sealed
@@ -211,7 +210,6 @@ class Coordinator:
         cluster, writer = self._cluster, self._writer
 
         def change(record: JobRecord) -> JobRecord:
-            record = upgraded(record, cluster.numerics)
             was_lost = record.term < cluster.term and not self._is_handed_over(record)
             why = encodable(reason) if reason else (COORDINATOR_LOST if was_lost else None)
             record = replace(

@@ -1,27 +1,25 @@
-"""Takes over a fit that a release without a search has begun.
+"""Restarts a fit that was loaded by a release which sampled absent cells by the margins.
 
-That release found its components while it trained, so its unfinished versions lack some, and training on from
-them would end 2 to 6% below a new fit (journal/upgrading.md). The job therefore searches and trains anew. Its
-versions stay, and as ever it ends on none that is worse than the best of them.
+Its losses cannot be compared with today's, so it is fitted anew. Its history stays, and the numbers of its
+versions go on rising. If its input is gone it fails instead, and its latest version can still be exported.
 """
 
-import numpy as np
-from msgspec.structs import replace
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.records import Layout
+from elastic_cp.protocol.epochs.view import Superseded, View
+from elastic_cp.protocol.listing.readers import note_blind
+from elastic_cp.protocol.windows.versions import job_inputs
 
-from elastic_cp.protocol.core.numerics import Numerics
-from elastic_cp.protocol.core.records import JobRecord, Manifest
+WITHOUT_INPUT = (
+    "an earlier release began this job, and its input has changed or gone, so it cannot begin again"
+)
 
 
-def upgraded(record: JobRecord, numerics: Numerics) -> JobRecord:
-    """That release's versions are known by having no objective."""
-    latest, layout = record.latest, record.layout
-    if layout is None or latest is None or latest.objective is not None:
-        return record
-
-    def comparable(manifest: Manifest) -> Manifest:
-        sums, squares = np.array([(each.sums, each.squares) for each in manifest.norms]).swapaxes(0, 1)
-        return replace(
-            manifest, objective=numerics.objective(layout.problem, manifest.score.loss, sums, squares)
-        )
-
-    return replace(record, manifests=tuple(map(comparable, record.manifests)), unsearched=latest.version)
+async def restart_if_old(view: View, layout: Layout) -> None:
+    if layout.problem.sampling != "margins":
+        return
+    files = [source for source in (await job_inputs(view)).sources if not source.upload]
+    await note_blind(view, files, Refused("unseen", WITHOUT_INPUT))
+    text = "restarted from the input, since an earlier release began it"
+    await view.writer.write(lambda record: view.writer.noted(record.restarted(), text))
+    raise Superseded

@@ -250,8 +250,7 @@ class Versions:
             abandon(scoring)
         if not math.isfinite(score.loss):
             raise Diverged
-        if layout.problem.sampling != "margins":
-            score = layout.baseline.possible(score)
+        score = layout.baseline.possible(score)
         # The job depends on a version from its commit on, so that waits for the third copies too.
         began = now()
         shards = await first(durability.secured(view, shards, view.owners, took_s), self._name_holders(pin))
