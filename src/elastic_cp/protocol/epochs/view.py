@@ -46,6 +46,9 @@ REPEATED_ANSWER_S = 1.0
 SILENT_DISK_S = 2.5
 """A job that waits for such a disk then shows a stall."""
 
+MOST_FRUITLESS_EPOCHS = 10
+"""Without a new version. A job that has had so many lets others by."""
+
 QUEUE_PHASE = "queue"
 """Time spent in it is not the job's."""
 

@@ -2,15 +2,17 @@
 
 Each epoch has a fixed view, and needs only the ledger to start. Whatever goes wrong in it, the answer is the
 same: raise the epoch, and resume from the newest center that is left, at worst the latest saved version.
+
+    turn.py            the nodes that an epoch gets
+    attempt.py         what it does with them: list, load, and then change a dataset or fit
+    fit.py             the search and the training of a loaded job
+    epoch_monitor.py   when it ends early
+    failures.py        how the job fails
 """
 
 import asyncio
-import dataclasses
-import errno
-import functools
 import logging
 import math
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -18,8 +20,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import claims
-from elastic_cp.protocol.core.label_files import summary_of_refusal
-from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import JobRecord, Source, State
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.tasks import Signal, first, now
@@ -27,6 +28,7 @@ from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs.allocation import Claim, Share
 from elastic_cp.protocol.epochs.stalls import Stalls
 from elastic_cp.protocol.epochs.view import (
+    MOST_FRUITLESS_EPOCHS,
     OBSTACLE,
     QUEUE_PHASE,
     Blind,
@@ -39,10 +41,11 @@ from elastic_cp.protocol.epochs.view import (
     TooLarge,
     View,
 )
+from elastic_cp.protocol.jobs import failures
 from elastic_cp.protocol.jobs import messages as m
-from elastic_cp.protocol.jobs.attempt import MOST_FRUITLESS_EPOCHS, Attempt
+from elastic_cp.protocol.jobs.attempt import Attempt
 from elastic_cp.protocol.jobs.epoch_monitor import Watch
-from elastic_cp.protocol.jobs.evacuation import is_past_input
+from elastic_cp.protocol.jobs.turn import Turn
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.messages import Ready, Sealed
@@ -55,8 +58,6 @@ BRIEF_EPOCH_S = 1.0
 BATCH_FAILURES_S = 0.1
 """Failures come in groups, and one epoch can mend them all."""
 LONGEST_BATCH_S = 2.0
-RELEASE_S = 2.0
-"""For the nodes to hear of it, and to let go of a job's blocks."""
 COORDINATOR_LOST = "the coordinator was lost"
 
 log = logging.getLogger(__name__)
@@ -86,9 +87,7 @@ class Coordinator:
         """When the last view was chosen."""
         self._missed: set[str] = set()
         """Refusals for want of a readable file, since training last began."""
-        self._blind = Blind()
-        self._has_extra_readers = False
-        """The job has stalled without the nodes that are drained or set aside, which may have input."""
+        self._turn = Turn(cluster, self._claim, self._writer)
 
     def _is_handed_over(self, record: JobRecord) -> bool:
         return self._cluster.members.speeds.lead_was_handed_over and record.term == self._cluster.term - 1
@@ -181,15 +180,15 @@ class Coordinator:
                 reason = str(recover) or None
             except Diverged:
                 reason = None
-                await self._set_back()
+                await failures.set_back(writer)
             except Outdone as outdone:
                 reason, self._earned[writer.record.rank] = None, outdone.earned
                 if outdone.earned is None:
-                    await self._set_back()
+                    await failures.set_back(writer)
             except TooLarge as error:
-                await self._fail(str(error), bad_input=True)
+                await failures.fail(self._writer, str(error), bad_input=True)
             except InputError as error:
-                await self._refuse(str(error))
+                await failures.refuse(self._writer, str(error))
             except Refused as refusal:
                 reason = await self._explain(refusal)
             except Superseded:
@@ -200,7 +199,7 @@ class Coordinator:
             finally:
                 writer.note_holdup(OBSTACLE, lasts=False)
                 if self._attempt:
-                    self._attempt.training = None
+                    self._attempt.end_training()
             if writer.record.ended:
                 return
             if writer.record.layout:
@@ -235,22 +234,22 @@ class Coordinator:
         So it fails or stalls without waiting for its turn. That epoch goes on if its share is those nodes.
         """
         writer, claim = self._writer, self._claim
-        share = await self._take_share() if claim.rows < math.inf else None
+        share = await self._turn.take() if claim.rows < math.inf else None
         if share is None and claim.memory:
             share = await self._queue()
         attempt = await self._open(share or self._cluster.allocation.everyone(claim))
         if share is None and not ranks.are_fitted(writer.record):
-            share = await self._take_share()
-            if share is None or self._with_readers(share) != attempt.view.share:
+            share = await self._turn.take()
+            if share is None or self._turn.with_readers(share) != attempt.view.share:
                 await self._raise_epoch(None)
-                attempt = await self._open(await self._take_share() or await self._queue())
+                attempt = await self._open(await self._turn.take() or await self._queue())
         await self._watch.over(attempt, attempt.fit(self._earned.get(writer.record.rank), self._on_running))
 
     async def _open(self, share: Share) -> Attempt:
         self._began_at = now()
-        view = View(self._cluster, self._writer, self._blind, self._with_readers(share))
+        view = View(self._cluster, self._writer, self._turn.blind, self._turn.with_readers(share))
         self._attempt = attempt = Attempt(view)
-        await self._watch.over(attempt, attempt.look(), self._leave_the_silent(view))
+        await self._watch.over(attempt, attempt.look(), self._turn.leave_the_silent(view))
         if attempt.inputs:
             had_no_turn, self._claim.sources = self._claim.only_removes, attempt.inputs.sources
             self._claim.wants_all |= attempt.changes_a_large_dataset
@@ -260,118 +259,28 @@ class Coordinator:
                 raise Recover
         return attempt
 
-    async def _leave_the_silent(self, view: View) -> None:
-        """A new job begins again without them, until it knows whether it needs them. Never returns."""
-        while not (view.opened or self._claim.share or self._has_extra_readers):
-            if self._cluster.allocation.silent(self._claim).intersection(view.members):
-                raise Recover
-            await asyncio.sleep(TICK_S)
-        await asyncio.Future()
-
-    def _with_readers(self, share: Share) -> Share:
-        if not (readers := self._extra_readers() if self._has_extra_readers else []):
-            return share
-        members = sorted({*share.members, *readers}, key=lambda node: node.id)
-        return dataclasses.replace(share, members=members)
-
-    def _extra_readers(self) -> list[Member]:
-        """They get no work and no copies. The watch leaves them once the blocks are stored."""
-        members, sources = self._cluster.members, self._claim.sources
-        if is_past_input(self._writer.record):
-            return []
-        places = {
-            place for s in sources for place in (s.upload.stored.holders if s.upload else s.machines or ())
-        }
-        usable = set(members.usable())
-        idle = (
-            node
-            for node in members.alive()
-            if members.roster.is_drained(node) or not (node in usable or members.is_aside_for_cut(node))
-        )
-        may_be_any = not sources or bool(self._blind.machines and sources[0].machines is None)
-        return [node for node in idle if may_be_any or places & {node.id, node.machine}]
-
-    async def _take_share(self) -> Share | None:
-        """The ledger learns of the jobs' turns in the order in which they were given.
-
-        Nodes come and go during a write, so the share is taken again after it. The caller must not wait
-        before it makes the view, which judges later changes by the nodes that are usable then.
-        """
-        allocation, writer = self._cluster.allocation, self._writer
-        usable = self._cluster.members.usable()
-        if len({node.machine for node in usable}) < 2 and not (self._claim.share or self._has_extra_readers):
-            return Share.of_all(usable)  # It stalls on these, and takes no turn from a job that just has.
-        while share := allocation.take(self._claim):
-            workers = tuple(node.id for node in share.workers)
-            machines = tuple(sorted({node.machine for node in share.members}))
-            if (workers, machines) == (writer.record.workers, writer.record.machines):
-                break
-            async with allocation.in_turn:
-                await writer.write(functools.partial(replace, workers=workers, machines=machines))
-        return share
-
     async def _queue(self) -> Share:
-        writer = self._writer
-        phase, self._attempt, self._failure = writer.phase, None, None
-        writer.enter(QUEUE_PHASE)
-        await writer.set_state("queued")
-        self._cluster.allocation.forget_memory(writer.record.id)
-        if writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
-            await writer.write(lambda record: replace(record, waited_in=record.epoch))
-        allocation, moved_at = self._cluster.allocation, now()
-        while not (share := await self._take_share()):
-            await allocation.until_worth_asking(self._claim)
-            if (holder := allocation.stalled_holder(self._claim)) is None:
-                await writer.set_state("queued")
-                moved_at = now()
-            elif now() - moved_at >= claims.QUEUE_STALLS_AFTER_S:
-                await writer.set_state("stalled", f"waiting for job {holder}, which is stalled")
-        writer.enter(phase)
-        return share
+        self._attempt = self._failure = None
+        return await self._turn.queue()
 
     def _on_running(self) -> None:
         self._missed.clear()
-        self._blind = Blind()
+        self._turn.blind = Blind()
 
     async def _stall(self, stall: Stall, room_bytes: float = math.inf) -> str | None:
         """Lets other jobs have the cluster until it is worth trying again. Returns the reason."""
         assert self._attempt is not None
         view, self._attempt = self._attempt.view, None
-        if self._cluster.members.slow and not self._claim.reads_on_slow:
-            self._claim.reads_on_slow = True
-            return None
-        if view.workers != Share.of_all(view.usable).workers:  # Other nodes may have what it lacks.
-            self._claim.wants_all = True
-            return None
-        if view.opened and not self._has_extra_readers and self._extra_readers():
-            self._has_extra_readers = True
-            return None
-        self._has_extra_readers = False
-        if await self._fail_change_without_room(view, str(stall)):
+        if self._turn.widen(view) or await failures.fail_change_without_room(view, str(stall)):
             return None
         await self._writer.set_state("stalled", str(stall), stall.quote)
         self._cluster.allocation.step_aside(self._claim)
         if isinstance(stall, Hindrance):
             self._stalls.note(str(stall), room_bytes)
         with self._writer.idle():
-            await first(self._stalls.wait_out(stall, view), self._give_memory_up())
-        self._stalled_in, self._blind = self._writer.record.epoch, Blind()
+            await first(self._stalls.wait_out(stall, view), self._turn.give_memory_up())
+        self._stalled_in, self._turn.blind = self._writer.record.epoch, Blind()
         return str(stall)
-
-    async def _give_memory_up(self) -> None:
-        """A stalled job keeps its blocks until another needs their room. Never returns."""
-        allocation, writer = self._cluster.allocation, self._writer
-        while not allocation.is_in_the_way(writer.record.id):
-            await allocation.until_changed()
-
-        def change(record: JobRecord) -> JobRecord:
-            record = replace(record, epoch=record.epoch + 1, released_in=record.epoch + 1)
-            return writer.noted(record, "giving its memory to another job")
-
-        await writer.write(change)
-        await asyncio.sleep(RELEASE_S)
-        allocation.forget_memory(writer.record.id)
-        await asyncio.Future()
 
     async def _back_off_if_fruitless(self) -> None:
         """A job whose epochs keep failing before a version may be what crashes the nodes. Let others by.
@@ -393,12 +302,14 @@ class Coordinator:
     async def _explain(self, refusal: Refused) -> str | None:
         """A node refused: fails the job if that is the input's fault or a bug that keeps coming back."""
         if refusal.code == "input":
-            await self._refuse(str(refusal))
+            await failures.refuse(self._writer, str(refusal))
         elif refusal.code == "internal":
             self._errors += 1
             where = str(refusal).partition(": ")[0]  # The exception's own text may quote the input.
             if self._errors >= MOST_INTERNAL_ERRORS:
-                await self._fail(f"internal error: {where}", quote=f"internal error: {refusal}")
+                await failures.fail(
+                    self._writer, f"internal error: {where}", quote=f"internal error: {refusal}"
+                )
             return where
         elif refusal.code == "disk":
             return await self._look_for_room(f"files cannot be saved on two machines ({refusal})")
@@ -414,45 +325,8 @@ class Coordinator:
         await self._writer.set_state("stalled", reason)
         room = await fallbacks.measure(view.down, self._cluster.members)
         if not view.turn_to(room):
-            if await self._fail_change_without_room(view, reason):
+            if await failures.fail_change_without_room(view, reason):
                 return None
             return await self._stall(Hindrance(reason), fallbacks.on_two_machines(room))
         self._stalls.note(reason, fallbacks.on_two_machines(room))
         return reason
-
-    async def _fail_change_without_room(self, view: View, reason: str) -> bool:
-        """For its files or its spills. It would hold up every later change, also a drop that makes room."""
-        if not (view.spec.change and os.strerror(errno.ENOSPC) in reason):
-            return False
-        await self._fail(claims.without_room(view.spec.change, reason))
-        return True
-
-    async def _set_back(self) -> None:
-        def change(record: JobRecord) -> JobRecord:
-            record = replace(record, setbacks=record.setbacks + 1, rolled_back_in=record.epoch)
-            return self._writer.noted(
-                record, "the fit diverged; going back to the latest version with a smaller step"
-            )
-
-        if self._writer.record.setbacks < ranks.MOST_SETBACKS:
-            await self._writer.write(change)
-        elif ranks.has_something_to_show(self._writer.record):
-            await self._writer.write(lambda record: ranks.given_up(self._writer, record))
-        else:
-            await self._fail("the fit keeps diverging, even with the smallest step")
-
-    async def _refuse(self, message: str) -> None:
-        """A drop must say why on full disks too. Only an add or an erasure meets labels."""
-        spec = self._writer.record.spec
-        if spec and spec.change and not (spec.inputs or spec.change.erases):
-            return await self._fail(message, bad_input=True)
-        await self._fail(summary_of_refusal(message), quote=message, bad_input=True)
-
-    async def _fail(self, reason: str, *, quote: str | None = None, bad_input: bool = False) -> None:
-        """`quote` is the whole reason, if that may quote the input."""
-        writer, text = self._writer, f"failed: {reason}"
-        note = functools.partial(writer.noted, text=text)
-        noting = await writer.quoting([(text, f"failed: {quote}")]) if quote else note
-        await writer.write(
-            lambda record: noting(record.given_up("failed", encodable(reason), bad_input=bad_input))
-        )

@@ -1,0 +1,138 @@
+"""The search and the training of a loaded job in one epoch, and beside them the care of its blocks."""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from elastic_cp.model.control.controller import Controller
+from elastic_cp.protocol.assignment import range_assignment as reassigning
+from elastic_cp.protocol.assignment import repartition
+from elastic_cp.protocol.assignment.reassignment import Pacing
+from elastic_cp.protocol.core.records import Layout, State
+from elastic_cp.protocol.core.tasks import both, every, first, now
+from elastic_cp.protocol.epochs import time_shares
+from elastic_cp.protocol.epochs.view import (
+    MOST_FRUITLESS_EPOCHS,
+    View,
+)
+from elastic_cp.protocol.load import copies, room
+from elastic_cp.protocol.search import generation_steps
+from elastic_cp.protocol.train import epoch_start, live_center, predictive_scores
+from elastic_cp.protocol.train.live_center import Start
+from elastic_cp.protocol.train.steps import Steps
+from elastic_cp.protocol.train.versions import Versions
+
+log = logging.getLogger(__name__)
+
+
+class Training(NamedTuple):
+    controller: Controller
+    steps: Steps
+    versions: Versions
+
+
+class Fit:
+    def __init__(self, view: View, stored: Layout, earned: State | None) -> None:
+        """`earned` is the state to end in, if all that is left is to refit the private rows."""
+        self._view, self._writer, self._earned = view, view.writer, earned
+        self._stored = self._layout = stored
+        """The layout in the ledger, and the one that the epoch works on."""
+        self._assignment: reassigning.Assignment | None = None
+        self._has_loaded = stored.epoch == view.epoch.number
+        self._must_search = generation_steps.is_due(view, stored)
+        self._resumed: Start | None = None
+        self._blocks_back = asyncio.Event()
+        self.is_searching = False
+        self.training: Training | None = None
+
+    async def run(self, on_running: Callable[[], None]) -> None:
+        """Returns when the rank's final version is committed."""
+        view = self._view
+        if not self._has_loaded:
+            self._assignment = await repartition.place(view, self._stored, is_searching=self._must_search)
+            self._layout = self._assignment.layout if self._assignment else self._stored
+        was_weighed = bool(self._assignment) or not (self._has_loaded or self._must_search)
+        pacing = Pacing(view, self._layout, was_weighed=was_weighed)
+        await first(self._search_and_train(pacing), self._tend_blocks(on_running))
+
+    async def _search_and_train(self, pacing: Pacing) -> None:
+        """The owners need what a search finds. Neither they nor a search with room wait for lost blocks."""
+        view, layout, assignment = self._view, self._layout, self._assignment
+        if self._must_search:
+            if assignment or room.building_in_turn(view, layout.memory):
+                await self._blocks_back.wait()
+            self.is_searching = True
+            await generation_steps.search(view, layout, self._blocks_back)
+            self.is_searching = False
+        await self._blocks_back.wait()
+        if not (self._resumed or self._earned):
+            await pacing.before_training()
+        start = self._resumed or await epoch_start.serve(
+            view, layout, live_center.from_the_ledger(self._writer.record, layout, assignment), assignment
+        )
+        self._writer.enter("train")
+        await self._train(start, pacing)
+
+    async def _tend_blocks(self, on_running: Callable[[], None]) -> None:
+        view, assignment = self._view, self._assignment
+        await both(self._bring_back(), self._resume())
+        view.go_on("running")
+        on_running()
+        if self._must_search:
+            self._writer.enter("search")
+        self._blocks_back.set()
+        saving = functools.partial(reassigning.saving, view, assignment) if assignment else None
+        await both(
+            copies.copy_blocks(view, self._stored, saving), predictive_scores.fit_afresh(view, self._layout)
+        )
+        await asyncio.Future()
+
+    async def _bring_back(self) -> None:
+        if self._assignment:
+            await reassigning.hand_out(self._view, self._assignment)
+        elif not self._has_loaded:
+            await reassigning.bring_back(self._view, self._layout)
+
+    async def _resume(self) -> None:
+        if self._must_search or self._has_loaded:
+            return
+        view, layout, assignment = self._view, self._layout, self._assignment
+        newest = await live_center.newest(view, layout, assignment)
+        self._resumed = await epoch_start.serve(view, layout, newest, assignment)
+        await self._note_resumption(self._resumed)
+
+    async def _note_resumption(self, start: Start) -> None:
+        """Steps that outlive their epoch are progress. That is written down before the job would rest."""
+        record, snapshot = self._writer.record, start.snapshot
+        log.info(
+            "job %s, epoch %d: resuming at step %d from %s, with %d blocks to refit",
+            *(
+                record.id,
+                record.epoch,
+                snapshot.step,
+                "memory" if start.sources else "the ledger",
+                len(start.unfitted),
+            ),
+        )
+        if record.fruitless_epochs >= MOST_FRUITLESS_EPOCHS // 2 and snapshot.sealed_in > record.waited_in:
+            await self._writer.write(lambda record: replace(record, waited_in=snapshot.sealed_in))
+
+    async def _train(self, start: Start, pacing: Pacing) -> None:
+        view, layout, earned, memory = self._view, self._layout, self._earned, start.snapshot.controller
+        controller = view.cluster.numerics.make_controller(
+            layout.problem, memory, self._writer.record.setbacks
+        )
+        if earned:
+            controller.finish()
+        if share := time_shares.of_the_rank(view):
+            controller.keep_to(share.limit_s, share.left_s, now())
+        steps = Steps(view, layout, controller, start, resumable=not earned)
+        versions = Versions(view, layout, steps, earned, self._assignment)
+        self.training = Training(controller, steps, versions)
+        steps.should_pause = functools.partial(pacing.is_assignment_due, controller)
+        stepping = every([steps.run(versions.wants_pin, versions.take), asyncio.Future()])
+        await first(versions.run(), stepping, pacing.beside_training(steps.paused, self._assignment))

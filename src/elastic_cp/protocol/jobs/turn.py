@@ -1,0 +1,132 @@
+"""A job's turn on the cluster: the nodes that its next epoch gets, and its wait in the queue for them."""
+
+import asyncio
+import dataclasses
+import functools
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import claims
+from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.epochs.allocation import Claim, Share
+from elastic_cp.protocol.epochs.view import (
+    MOST_FRUITLESS_EPOCHS,
+    QUEUE_PHASE,
+    Blind,
+    Cluster,
+    JobWriter,
+    Recover,
+    View,
+)
+from elastic_cp.protocol.jobs.evacuation import is_past_input
+from elastic_cp.protocol.nodes.heartbeats import TICK_S
+
+RELEASE_S = 2.0
+"""For the nodes to hear of it, and to let go of a job's blocks."""
+
+
+class Turn:
+    def __init__(self, cluster: Cluster, claim: Claim, writer: JobWriter) -> None:
+        self._cluster, self._claim, self._writer = cluster, claim, writer
+        self.blind = Blind()
+        self._has_extra_readers = False
+        """The job has stalled without the nodes that are drained or set aside, which may have input."""
+
+    def widen(self, view: View) -> bool:
+        """Gives the next epoch nodes that this stalled one lacked. False if there are none left to try."""
+        if self._cluster.members.slow and not self._claim.reads_on_slow:
+            self._claim.reads_on_slow = True
+        elif view.workers != Share.of_all(view.usable).workers:
+            self._claim.wants_all = True
+        elif view.opened and not self._has_extra_readers and self._extra_readers():
+            self._has_extra_readers = True
+        else:
+            self._has_extra_readers = False
+            return False
+        return True
+
+    async def leave_the_silent(self, view: View) -> None:
+        """A new job begins again without them, until it knows whether it needs them. Never returns."""
+        while not (view.opened or self._claim.share or self._has_extra_readers):
+            if self._cluster.allocation.silent(self._claim).intersection(view.members):
+                raise Recover
+            await asyncio.sleep(TICK_S)
+        await asyncio.Future()
+
+    def with_readers(self, share: Share) -> Share:
+        if not (readers := self._extra_readers() if self._has_extra_readers else []):
+            return share
+        members = sorted({*share.members, *readers}, key=lambda node: node.id)
+        return dataclasses.replace(share, members=members)
+
+    def _extra_readers(self) -> list[Member]:
+        """They get no work and no copies. The watch leaves them once the blocks are stored."""
+        members, sources = self._cluster.members, self._claim.sources
+        if is_past_input(self._writer.record):
+            return []
+        places = {
+            place for s in sources for place in (s.upload.stored.holders if s.upload else s.machines or ())
+        }
+        usable = set(members.usable())
+        idle = (
+            node
+            for node in members.alive()
+            if members.roster.is_drained(node) or not (node in usable or members.is_aside_for_cut(node))
+        )
+        may_be_any = not sources or bool(self.blind.machines and sources[0].machines is None)
+        return [node for node in idle if may_be_any or places & {node.id, node.machine}]
+
+    async def take(self) -> Share | None:
+        """The ledger learns of the jobs' turns in the order in which they were given.
+
+        Nodes come and go during a write, so the share is taken again after it. The caller must not wait
+        before it makes the view, which judges later changes by the nodes that are usable then.
+        """
+        allocation, writer = self._cluster.allocation, self._writer
+        usable = self._cluster.members.usable()
+        if len({node.machine for node in usable}) < 2 and not (self._claim.share or self._has_extra_readers):
+            return Share.of_all(usable)  # It stalls on these, and takes no turn from a job that just has.
+        while share := allocation.take(self._claim):
+            workers = tuple(node.id for node in share.workers)
+            machines = tuple(sorted({node.machine for node in share.members}))
+            if (workers, machines) == (writer.record.workers, writer.record.machines):
+                break
+            async with allocation.in_turn:
+                await writer.write(functools.partial(replace, workers=workers, machines=machines))
+        return share
+
+    async def queue(self) -> Share:
+        writer = self._writer
+        phase = writer.phase
+        writer.enter(QUEUE_PHASE)
+        await writer.set_state("queued")
+        self._cluster.allocation.forget_memory(writer.record.id)
+        if writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
+            await writer.write(lambda record: replace(record, waited_in=record.epoch))
+        allocation, moved_at = self._cluster.allocation, now()
+        while not (share := await self.take()):
+            await allocation.until_worth_asking(self._claim)
+            if (holder := allocation.stalled_holder(self._claim)) is None:
+                await writer.set_state("queued")
+                moved_at = now()
+            elif now() - moved_at >= claims.QUEUE_STALLS_AFTER_S:
+                await writer.set_state("stalled", f"waiting for job {holder}, which is stalled")
+        writer.enter(phase)
+        return share
+
+    async def give_memory_up(self) -> None:
+        """A stalled job keeps its blocks until another needs their room. Never returns."""
+        allocation, writer = self._cluster.allocation, self._writer
+        while not allocation.is_in_the_way(writer.record.id):
+            await allocation.until_changed()
+
+        def change(record: JobRecord) -> JobRecord:
+            record = replace(record, epoch=record.epoch + 1, released_in=record.epoch + 1)
+            return writer.noted(record, "giving its memory to another job")
+
+        await writer.write(change)
+        await asyncio.sleep(RELEASE_S)
+        allocation.forget_memory(writer.record.id)
+        await asyncio.Future()
