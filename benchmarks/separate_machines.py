@@ -1,0 +1,120 @@
+"""Times the weekly job through the command, on a running cluster of separate machines.
+
+    elastic-cp generate TAPS/week-W --raw --riders N --week W --part I/MACHINES    # on each machine
+    python benchmarks/separate_machines.py cluster.json TAPS RESULTS STEP... [--command PATH]
+
+TAPS is a local folder of every machine, with eight weeks and one more for each refresh. The steps are `files`
+(a cold fit), `add` (the first eight weeks), `window` (a cold fit of those), `refresh`, `question` (without
+riders) and `questions` (eight at once). RESULTS remembers how far they have got. Each prints its seconds, and
+its total for comparing with the generator's. Only the command is used, so any release can be timed.
+"""
+
+import argparse
+import json
+import shlex
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date, timedelta
+from pathlib import Path
+
+WEEKS = 8
+COLUMNS, MODES = "card,station,time,fare", "card,station,time:hour-of-week,fare"
+QUESTION = "station,time:hour-of-week,fare"
+STEPS = ("files", "add", "window", "refresh", "question", "questions")
+
+
+class Weekly:
+    def __init__(self, args: argparse.Namespace) -> None:
+        self._args, self._last = args, args.results / "last"
+        self._has_refresh = self._succeeds("refresh", "--help")
+
+    def files(self) -> dict:
+        weeks = map(self._week, range(WEEKS))
+        return self._fit("files", "fit", *weeks, "--modes", MODES, "--rank", 32, "--no-upload")
+
+    def add(self) -> dict:
+        weeks, keyless = map(self._week, range(WEEKS)), ["--no-key"] * self._has_refresh
+        self._run("dataset", "add", "taps", *weeks, "--modes", COLUMNS, *keyless, "--no-upload")
+        return {}
+
+    def window(self) -> dict:
+        return self._fit("last", "fit", "dataset:taps", "--modes", MODES, "--rank", 32)
+
+    def refresh(self) -> dict:
+        """Tells its own seconds, without those of finding the next week."""
+        counter = self._args.results / "weeks"
+        number, until = (
+            int(counter.read_text()) if counter.exists() else WEEKS,
+            self._last_day() + timedelta(7),
+        )
+        week, began = ["taps", self._week(number), "--no-upload"], time.monotonic()
+        if self._has_refresh:
+            words = ["refresh", *week, "--weeks", WEEKS, "--until", until]
+        else:
+            self._run("dataset", "add", *week, "--drop-before", until - timedelta(7 * WEEKS - 1))
+            words = ["fit", "dataset:taps"]
+        figures = self._fit("next", *words, "--warm-start", self._last)
+        figures["seconds"] = round(time.monotonic() - began, 1)
+        shutil.rmtree(self._last)
+        (self._args.results / "next").rename(self._last)
+        counter.write_text(str(number + 1))
+        return figures
+
+    def question(self, rank: int = 8) -> dict:
+        since = self._last_day() - timedelta(13)
+        began, words = time.monotonic(), ["--modes", QUESTION, "--since", since, "--rank", rank]
+        figures = self._fit(f"question-{rank}", "fit", "dataset:taps", *words)
+        return figures | {"seconds": round(time.monotonic() - began, 1)}
+
+    def questions(self) -> dict:
+        with ThreadPoolExecutor(8) as pool:
+            return {"each": [own["seconds"] for own in pool.map(self.question, range(4, 12))]}
+
+    def _fit(self, name: str, *words: object) -> dict:
+        out = self._args.results / name
+        shutil.rmtree(out, ignore_errors=True)
+        self._run(*words, "--out", out)
+        result = json.loads((out / "result.json").read_text())
+        phases = {phase: round(spent, 1) for phase, spent in result["seconds"].items()}
+        return {key: result[key] for key in ("job", "total", "fit")} | {"phases": phases}
+
+    def _week(self, number: int) -> Path:
+        return self._args.taps / f"week-{number}"
+
+    def _last_day(self) -> date:
+        return date.fromisoformat(json.loads(self._run("dataset", "show", "taps", "--json"))["dates"][1])
+
+    def _run(self, *words: object) -> str:
+        command = [*self._args.command, *map(str, words), "--cluster", self._args.cluster]
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=self._args.timeout)
+        if ended.returncode:
+            raise SystemExit(f"{shlex.join(command)} ended with {ended.returncode}: {ended.stderr[-2000:]}")
+        return ended.stdout
+
+    def _succeeds(self, *words: str) -> bool:
+        return not subprocess.run([*self._args.command, *words], capture_output=True).returncode
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("cluster")
+    parser.add_argument("taps", type=Path)
+    parser.add_argument("results", type=Path)
+    parser.add_argument(
+        "steps", nargs="+", choices=STEPS
+    )
+    parser.add_argument("--command", type=shlex.split, default="elastic-cp")
+    parser.add_argument("--timeout", type=float, default=240, help="seconds for each command")
+    args = parser.parse_args()
+    args.results.mkdir(parents=True, exist_ok=True)
+    weekly = Weekly(args)
+    for step in args.steps:
+        began = time.monotonic()
+        figures = getattr(weekly, step)()
+        print(step, json.dumps({"seconds": round(time.monotonic() - began, 1)} | figures), flush=True)
+
+
+if __name__ == "__main__":
+    main()
