@@ -19,7 +19,7 @@ from elastic_cp.cli.job_display import (
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.wording import duration, moment
-from elastic_cp.errors import STALL_TIMEOUT_S
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.protocol.core.ports import fail_together
 
 if TYPE_CHECKING:
@@ -114,7 +114,20 @@ def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         answer_json(found)
         return
     answer_table(
-        ("JOB", "SUBMITTED", "STATE", "RANK", "VERSION", "FIT", "INPUT", "BY", "NAME"),
+        (
+            "JOB",
+            "SUBMITTED",
+            "STATE",
+            "RANK",
+            "VERSION",
+            "FIT",
+            "INPUT",
+            "MODES",
+            "WHERE",
+            "PERIOD",
+            "BY",
+            "NAME",
+        ),
         [
             (
                 each.job,
@@ -124,6 +137,9 @@ def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
                 each.version,
                 None if each.fit is None else f"{each.fit:.4f}",
                 each.task or each.inputs[0] + (" ..." if len(each.inputs) > 1 else ""),
+                ",".join(each.modes or ()) or None,
+                " ".join(each.filters) or None,
+                f"{each.since or ''}..{each.until or ''}" if each.since or each.until else None,
                 each.submitter,
                 each.name,
             )
@@ -207,8 +223,21 @@ def restart(job: p.JobId, cluster: p.ClusterPath) -> None:
         answer(f"job {job}: {connected.job(job).restart().state}")
 
 
-def delete(job: p.JobId, cluster: p.ClusterPath) -> None:
-    """Remove a job and its data from every node, also from nodes that return later."""
+def delete(
+    cluster: p.ClusterPath,
+    jobs: Annotated[list[str] | None, Argument(metavar="[JOB...]")] = None,
+    older_than: Annotated[
+        str | None, Option(metavar="AGE", help="All jobs that ended at least so long ago, such as 7d or 12h.")
+    ] = None,
+    mine: Annotated[bool, Option("--mine", help="Of those, only the ones under your login.")] = False,
+) -> None:
+    """Remove jobs and their data from every node, also from nodes that return later."""
+    if bool(jobs) == (older_than is not None) or (jobs and mine):
+        raise InputError("name the jobs, or else give --older-than AGE, with or without --mine")
     with elastic_cp.Cluster(cluster) as connected:
-        connected.delete(job)
-    answer(f"job {job}: deleted")
+        if jobs:
+            connected.delete(*jobs)
+        elif not (jobs := connected.delete_older_than(older_than or "", mine=mine)):
+            say(f"no job {'of yours ' * mine}ended so long ago")
+    for job in dict.fromkeys(jobs or ()):
+        answer(f"job {job}: deleted")

@@ -1,5 +1,6 @@
 """The options of a fit, and the checks that need no cluster. Imports nothing heavy."""
 
+import datetime
 import math
 import os
 import re
@@ -220,3 +221,12 @@ def _has_controls(text: str) -> bool:
 def several(given: Iterable[T] | T) -> list[T]:
     """A name or a path that is given alone, and not in a list, is not taken letter by letter."""
     return list(cast(Iterable[T], [given] if isinstance(given, str | os.PathLike) else given))
+
+
+def parse_age(age: datetime.timedelta | str) -> float:
+    """The seconds of an age such as `7d`."""
+    if isinstance(age, datetime.timedelta) and age.total_seconds() >= 0:
+        return age.total_seconds()
+    if isinstance(age, str) and (found := re.fullmatch(r"([0-9]+(?:\.[0-9]+)?)([smhdw])", age.strip())):
+        return float(found[1]) * {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 7 * 86400}[found[2]]
+    raise InputError(f"{str(age)!r} is no age; give a number and one of s, m, h, d and w, as in 7d")

@@ -1,6 +1,7 @@
 """What a client learns about jobs and nodes."""
 
 from collections.abc import Callable, Sequence
+from datetime import date
 from typing import TypeAlias
 
 import msgspec
@@ -50,6 +51,11 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     loss_name: str
     method: str
     modes: tuple[str, ...] | None = None
+    filters: tuple[str, ...] = ()
+    """Each `--where` and `--leave-out`. Only `Cluster.jobs` gives labels, and only those that name nobody."""
+    since: date | None = None
+    until: date | None = None
+    """The period, as far as it was named."""
     value: str | None = None
     shape: tuple[int, ...] | None = None
     nnz: int | None = None

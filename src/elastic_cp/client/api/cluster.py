@@ -5,6 +5,7 @@ import functools
 import getpass
 import os
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 
@@ -18,12 +19,21 @@ from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.fix_checks import modes_to_fix
 from elastic_cp.client.api.fixed_result import FixedResult, OnOpenDates
 from elastic_cp.client.api.job import Job, look_at_all, look_at_unended, look_up
+from elastic_cp.client.api.job_filters import FilterLabels
 from elastic_cp.client.api.machines import Machine, machines
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.indices import counted_as, renumbered
 from elastic_cp.client.input_names import dataset_in, paths_in
-from elastic_cp.client.options import Location, Options, Ranks, checked, checked_ranks, with_list_read
+from elastic_cp.client.options import (
+    Location,
+    Options,
+    Ranks,
+    checked,
+    checked_ranks,
+    parse_age,
+    with_list_read,
+)
 from elastic_cp.client.results.kept_sums import to_hand_on
 from elastic_cp.client.status import Node, Status, too_few_machines
 from elastic_cp.client.tables import as_paths
@@ -37,7 +47,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import backups, datasets, machine_removal
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.erased_filter import without_erased
-from elastic_cp.protocol.access.overview import delete_job
+from elastic_cp.protocol.access.overview import delete_ended, delete_jobs
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import named_by
@@ -97,6 +107,10 @@ class Cluster:
         self._bridge, self._run = bridge, bridge.run
         explain = functools.partial(_why_waiting, self.config, network)
         self._control = Control(network, ledger, explain=explain, on_stall=on_stall, ask_kernel=ask_kernel)
+
+    @functools.cached_property
+    def _filter_labels(self) -> FilterLabels:
+        return FilterLabels(self._control)
 
     @classmethod
     def up(cls, folder: Location, nodes: int | None = None, *, memory: int | str | None = None) -> Self:
@@ -246,7 +260,7 @@ class Cluster:
 
     def jobs(self) -> list[Status]:
         """Oldest first."""
-        return self._run(look_at_all(self._control))
+        return self._run(look_at_all(self._control, self._filter_labels))
 
     def timings(self) -> list[Timing]:
         """Of the deleted fits, oldest first."""
@@ -269,9 +283,16 @@ class Cluster:
         (found, notes), out = await both(look_at_unended(self._control), members_out)
         return found, [*notes, *out]
 
-    def delete(self, id: str) -> None:
-        """As `job(id).delete()`, and also for a job that the ledger has lost by going back."""
-        self._run(delete_job(self._control, id))
+    def delete(self, id: str, *more: str) -> None:
+        """As `job(id).delete()` for each, and also for a job that the ledger has lost by going back.
+
+        An id that names no job raises InputError once the others are deleted.
+        """
+        self._run(delete_jobs(self._control, (id, *more)))
+
+    def delete_older_than(self, age: timedelta | str, *, mine: bool = False) -> list[str]:
+        """Deletes the jobs that ended at least so long ago, such as `7d`. Returns their ids."""
+        return self._run(delete_ended(self._control, parse_age(age), _user() if mine else None))
 
     def nodes(self) -> list[Node]:
         return self._run(self._nodes())

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge, Errands
 from elastic_cp.client.api.export_folder import events_of, export_into, history_of
+from elastic_cp.client.api.job_filters import FilterLabels, shown_filters
 from elastic_cp.client.api.result import Result, just_written
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.staging_folder import check_destination, for_nodes, staged, write_whole
@@ -31,7 +32,7 @@ from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
-from elastic_cp.protocol.core.tasks import abandon, every, first, now
+from elastic_cp.protocol.core.tasks import abandon, both, every, first, now
 from elastic_cp.protocol.jobs.messages import Progress
 
 _POLL_S = 0.25
@@ -274,10 +275,13 @@ async def look_at_unended(control: Control) -> tuple[list[Status], list[str]]:
     return await _statuses(control, records, due_at), notes
 
 
-async def look_at_all(control: Control) -> list[Status]:
+async def look_at_all(control: Control, labels: FilterLabels) -> list[Status]:
     """Thousands of jobs take seconds to list anyway, after which a busy leader still needs its time."""
     due_at, records = now() + PROGRESS_TIMEOUT_S, await control.jobs()
-    return await _statuses(control, records, max(due_at, now() + ASK_TIMEOUT_S))
+    found, _ = await both(
+        _statuses(control, records, max(due_at, now() + ASK_TIMEOUT_S)), labels.read(records)
+    )
+    return [replace(status, filters=labels.of(own)) for status, own in zip(found, records, strict=True)]
 
 
 async def _statuses(control: Control, records: Collection[JobRecord], due_at: float) -> list[Status]:
@@ -326,13 +330,17 @@ async def status_of(
         fit=saved.fit if saved else None,
         epoch=record.epoch,
         submitted_at=record.submitted_at,
-        ended_at=record.events[-1].time if record.ended and record.events else None,
+        ended_at=record.ended_at,
         name=record.spec.name,
         time_limit=record.spec.time_limit_s,
         submitter=record.spec.submitter,
         priority=record.spec.priority,
         machines=record.machines if record.state in ACTIVE else (),
         inputs=record.spec.inputs,
+        modes=record.spec.options.modes,
+        filters=shown_filters(record),
+        since=record.spec.options.since,
+        until=record.spec.options.until,
         rank=saved.rank if saved and saved.rank else record.rank,
         ranks=record.ranks,
         loss_name=record.spec.settings.loss,

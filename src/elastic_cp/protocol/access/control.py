@@ -180,9 +180,15 @@ class Control:
 
         return await self.update(job, change)
 
-    async def delete(self, job: str) -> None:
+    async def delete(self, job: str, *, only_ended: bool = False) -> None:
         """Every node removes the job's files when it next hears from the leader, however late that is."""
-        await self.registry.erase_inputs(await self.update(job, JobRecord.erased))
+
+        def change(record: JobRecord) -> JobRecord:
+            if only_ended and not record.ended:
+                raise InputError(f"job {job} has been restarted")
+            return record.erased()
+
+        await self.registry.erase_inputs(await self.update(job, change))
 
     async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
         record = await self.registry.update_job(job, lambda record: change(_existing(job, record)))

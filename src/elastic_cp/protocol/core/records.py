@@ -416,6 +416,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.state != "queued" and self.state not in ACTIVE
 
     @property
+    def ended_at(self) -> float | None:
+        return self.events[-1].time if self.ended and self.events else None
+
+    @property
     def version(self) -> int | None:
         return self.history[-1].version if self.history else None
 

@@ -1,0 +1,82 @@
+"""The filters of jobs, as a listing shows them. Labels appear by the rules of `results/privacy.py`."""
+
+import contextlib
+from collections.abc import Collection
+
+import msgspec
+from msgspec.structs import replace
+
+from elastic_cp.client.results.privacy import are_riders, has_long_number, is_always_public
+from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, Control
+from elastic_cp.protocol.core import distance, label_files
+from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
+from elastic_cp.protocol.core.records import PUBLIC_NOTE, JobRecord
+from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import few_at_a_time
+from elastic_cp.protocol.storage import small_files
+from elastic_cp.tensor.labelling import filtered_users
+from elastic_cp.tensor.labelling.shown import is_public_by_name
+from elastic_cp.tensor.source import Filter
+
+READS_AT_ONCE = 16
+
+
+def shown_filters(record: JobRecord, whole: tuple[Filter, ...] | None = None) -> tuple[str, ...]:
+    """Each `--where` and `--leave-out`. `whole` has the labels of the former, which the record lacks."""
+    assert record.spec is not None
+    options = record.spec.options
+    where = (own if _names_nobody(own, record) else replace(own, labels=()) for own in whole or options.where)
+    return (*map(str, where), *(f"{mode}!=..." for mode, _ in options.leave_out))
+
+
+class FilterLabels:
+    """Reads the labels that may be shown from the jobs' files, once for each job."""
+
+    def __init__(self, control: Control) -> None:
+        self._control = control
+        self._read: dict[str, tuple[Filter, ...]] = {}
+        """By the file's folder."""
+
+    async def read(self, records: Collection[JobRecord]) -> None:
+        """The latest first, for a short while. A listing does not wait for nodes that are away."""
+        folders = {own.lists.path: own.lists for own in records if own.lists and _may_show_labels(own)}
+        self._read = {path: where for path, where in self._read.items() if path in folders}
+        if unread := [folder for path, folder in reversed(folders.items()) if path not in self._read]:
+            with contextlib.suppress(TimeoutError, LedgerUnavailable):
+                async with distance.timeout(ASK_TIMEOUT_S):
+                    alive = await self._control.alive()
+                    await few_at_a_time((self._read_one(alive, own) for own in unread), READS_AT_ONCE)
+
+    def of(self, record: JobRecord) -> tuple[str, ...]:
+        return shown_filters(record, self._read.get(record.lists.path) if record.lists else None)
+
+    async def _read_one(self, alive: list[Member], folder: Folder) -> None:
+        name, stored = folder.name(0), folder.files[0]
+        if (
+            data := await small_files.read(self._control.network, alive, name, stored, ASK_TIMEOUT_S)
+        ) is not None:
+            where = label_files.unpack(data, label_files.JobLists).options.where
+            self._read[folder.path] = tuple(replace(own, listed=None) for own in where)
+
+
+def _named_public(record: JobRecord) -> list[str]:
+    return (
+        msgspec.json.decode(record.spec.notes.get(PUBLIC_NOTE, "[]"), type=list[str]) if record.spec else []
+    )
+
+
+def _may_show_labels(record: JobRecord) -> bool:
+    named = _named_public(record)
+    return any(
+        is_always_public(own.name, own.time_part, named) or is_public_by_name(own.name, named)
+        for own in (record.spec.options.where if record.spec else ())
+    )
+
+
+def _names_nobody(own: Filter, record: JobRecord) -> bool:
+    if is_always_public(own.name, own.time_part, _named_public(record)):
+        return True
+    if (layout := record.layout) is None or any(map(has_long_number, own.labels)):
+        return False
+    riders = layout.schema.modes[layout.grid.slice_mode]
+    return are_riders(riders.name) and filtered_users.are_common(own, riders.source, layout.in_filters)
