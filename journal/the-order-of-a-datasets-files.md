@@ -74,13 +74,42 @@ The record now has one day, before which hashes may be missing. An add that woul
 | Answer with the words for reverts alone | Not built. `--no-reverts` would discard the night's true corrections, and `--reverts` would lift the guard for good. |
 | Ask by the rows' days, and take a date as the answer | Chosen. It needs nothing of the old notes, a nightly feed says it once, and older days stay guarded. |
 
-The price is that an upgraded dataset asks once even if it never had a correction. So does the first correction that moves a tap into a dropped day, after each drop. The time of these adds was not measured; a dataset without such days does no more work.
+The price is that an upgraded dataset asks once even if it never had a correction. The time of these adds was not measured.
 
-**What is left.**
+## Rows that have left
 
-- After `--settled-before`, an old file of that day or a later one can take back a correction that has no hash. That is the user's declaration.
-- The question needs a rival. If a correction without a hash was itself dropped, erased or unloaded, its old row can return unasked. An erased row's hash goes too, so if a correction replaced an erased station, the old row can return and remove it.
-- If a feed's folder moves unseen to one that sorts later, a late file there counts as a correction. `--moved` says otherwise, and `--order COLUMN` is immune.
-- With `--order COLUMN`, a row that first arrives after its correction was dropped counts.
+**Problem.** At first each drop moved that day up to its own date. So on a new dataset, the first correction that moved a tap into a dropped day stopped the adds, after every drop. And two old rows still returned unasked: one whose correction had no hash and was gone, so that it had no rival; and one of an erased station, whose hash had gone with the erasure, and which removed its correction.
 
-**Tests.** `tests/tensor/test_contests.py` holds seeded histories against a plain account, for each order and each answer, and counts the hashes after drops and erasures. `tests/simulation/test_lost_rows.py` has their files under faults, and `tests/upgrade/test_dataset_order.py` what two releases stored. `tests/upgrade/test_unhashed_corrections.py` rewrites their files in seven ways, and `tests/cli/test_forgotten_hashes.py` has drops and `--reverts`.
+Nothing of a dropped or erased row may be kept (D4). So the question is what the rows that stay can tell. A new row that is not stored matters only if it removes a stored rival. It is an old copy only if it met that rival before, or had left before the rival came.
+
+| It may be old if | What tells |
+|---|---|
+| It lost to the rival, and its day was dropped | A *mark*: a hash of each winner over a row of another day. It lies in the winner's week, has nothing of the loser, and passes to later winners. |
+| Its day was dropped before the rival came | Each file notes the days that had been dropped at its add. |
+| It has an erased label outside the key | One bit for each file that came after such an erasure, and one for whether any row was ever corrected |
+| Its day has no hashes, and rows have left since | Nothing. It is asked about even without a rival. |
+
+All other corrections into dropped days pass. Those that may be old are refused with the words to type, and a date among the dropped days is remembered across later drops. A date that answers an upgrade is not, or it would lift this guard for good.
+
+| Option | Outcome |
+|---|---|
+| Keep the loser's hash as long as its winner is stored | Rejected. With the salt beside it, a tap's second and station can be tried out, so the dropped row would stay. |
+| Turn a hash into a mark when its label is erased | Rejected. Only the erased label's rows would have one, which tells where they were. |
+| Mark every winner | Not built. It doubles the hashes, to spare a question that needs an erased station. |
+| Note for each file the days of the rows that it beat | Not built. One tap that crosses midnight would put its whole file in doubt. |
+| Take a file that has only rows with rivals for corrections | Rejected. An old file can be cut to just those. |
+
+**Wrong guess.** With marks in place the question still came, since a file of hashes that left with its week was booked as lost.
+
+**What cannot be decided.** In each case, two histories leave the same dataset and bring the same file, and need opposite answers.
+
+| The add | One history | The other | So |
+|---|---|---|---|
+| Moves a tap into a day that was dropped before the tap came | The row is new. | It was among the dropped rows, and the tap corrected it. | Refused, until `--settled-before` is said once |
+| Replaces a row of a day without hashes, after `--settled-before` | A correction | An old file | The user has said that it counts. |
+| Has a file that sorts after a feed's vanished folder | The feed's next file | A late file of the feed, which has moved | It counts, as in a fit of those paths. `--moved` says otherwise, and `--order COLUMN` is immune. |
+| With `--order COLUMN`, has a new key on a kept day | A late row | Its correction came first, and was dropped. | It counts, as D3 says. |
+
+Refusing the last two would refuse every next file or late row. For the last, the greatest cell among the dropped rows could be kept. But a column of versions has its greatest in every week, so all new rows would be in doubt.
+
+**Tests.** `tests/tensor/test_contests.py` holds seeded histories against a plain account, for each order and each answer, and counts the hashes after drops and erasures. `tests/simulation/test_lost_rows.py` has their files under faults, and `tests/upgrade/test_dataset_order.py` what two releases stored. `tests/upgrade/test_unhashed_corrections.py` rewrites their files in seven ways, and `tests/cli/test_forgotten_hashes.py` has drops, erasures and `--reverts`.

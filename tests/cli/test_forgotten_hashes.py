@@ -44,3 +44,81 @@ def test_the_word_is_remembered_without_a_new_file(add, tmp_path):
     add(tmp_path, settled_before=day(0))
     write(tmp_path / "1.csv", voided(taps(0)[:50]))
     assert add(tmp_path) == 50
+
+
+def moved(rows, days):
+    return changed(rows, time=lambda own: own + timedelta(days))
+
+
+def test_a_correction_that_moves_a_tap_into_a_dropped_day_needs_no_word(add, dataset, tmp_path):
+    write(tmp_path / "0.csv", taps(0) + taps(1) + taps(2))
+    write(tmp_path / "1.csv", voided(taps(1)[:20]) + moved(taps(0)[:20], 1))
+    add(tmp_path)
+    for night in (2, 3):  # Also of rows that were corrected before, and from a file that did move others.
+        write(tmp_path / f"{night}.csv", taps(night + 1) + moved(taps(night - 1)[:30], -1))
+        assert add(tmp_path, drop_before=day(night - 1)) == 0
+        assert dataset.show().rows == 570 + 20 * (night == 2)
+    write(tmp_path / "4.csv", moved(taps(4)[:5], -100))  # No row of that day has ever been dropped.
+    add(tmp_path)
+    assert dataset.show().rows == 565
+
+
+def test_where_nothing_can_tell_one_word_outlasts_later_drops(add, dataset, tmp_path):
+    write(tmp_path / "0.csv", taps(0) + taps(1))
+    add(tmp_path, drop_before=day(1))
+    for night in (2, 3):
+        write(tmp_path / f"{night}.csv", taps(night))
+        add(tmp_path)
+        write(tmp_path / f"{night}a.csv", moved(taps(night)[:5], -2))
+        if night == 2:
+            with pytest.raises(InputError, match=f"{QUESTION}{day(0)} "):
+                add(tmp_path)
+            add(tmp_path, settled_before=day(0))
+        add(tmp_path, drop_before=day(night))
+        assert dataset.show().rows_by_day == {str(day(night)): 195}
+
+
+def test_a_mark_passes_to_later_corrections(add, tmp_path):
+    for night, rows in enumerate([taps(0), moved(taps(0), 7), voided(moved(taps(0)[:50], 7))]):
+        write(tmp_path / f"{night}.csv", rows)
+        add(tmp_path)
+    write(tmp_path / "3.parquet", taps(0)[:5])
+    with pytest.raises(InputError, match=QUESTION):
+        add(tmp_path, drop_before=day(7))
+
+
+@pytest.mark.parametrize("erases_first", [False, True])
+def test_a_row_of_an_erased_label_does_not_remove_its_correction(add, dataset, tmp_path, erases_first):
+    old = changed(taps(0)[:50], station=lambda _: "Gone")
+    write(tmp_path / "0.csv", old + taps(1))
+    add(tmp_path)
+    if erases_first:
+        dataset.erase({"station": ["Gone"]})
+    write(tmp_path / "1.csv", voided(taps(0)[:50]))
+    assert add(tmp_path) == 50
+    dataset.erase({"station": ["Gone"]})
+    write(tmp_path / "2.parquet", old)
+    with pytest.raises(InputError, match=f"{QUESTION}{day(0)} .*{day(1)} in this add"):
+        add(tmp_path)
+    assert add(tmp_path, reverts=False, settled_before=day(1)) == 50
+
+
+def test_a_first_correction_to_an_erased_label_needs_no_word(add, dataset, tmp_path):
+    write(tmp_path / "0.csv", taps(0))
+    add(tmp_path)
+    dataset.erase({"station": ["Gone"]})
+    write(tmp_path / "1.csv", changed(taps(0)[:50], station=lambda _: "Gone"))
+    add(tmp_path)
+    assert dataset.show().rows == 150
+
+
+@pytest.mark.parametrize("way", ["dropped", "erased"])
+def test_an_old_row_does_not_return_once_its_unhashed_correction_has_gone(add, dataset, tmp_path, way):
+    write(tmp_path / "0.csv", voided(taps(1)[:50]) + taps(2))
+    write(tmp_path / "1.csv", changed(moved(taps(1)[:50], -1), station=lambda _: "Gone"))
+    add(tmp_path, reverts=True)
+    dataset.drop(day(1)) if way == "dropped" else dataset.erase({"station": ["Gone"]})
+    write(tmp_path / "2.parquet", voided(taps(1)[:50] + taps(3)[:7]))
+    with pytest.raises(InputError, match=f"would change 50 rows.*{QUESTION}{day(1)} .*{day(3)} in this add"):
+        add(tmp_path, reverts=False)
+    assert add(tmp_path, reverts=False, settled_before=day(3)) == 7

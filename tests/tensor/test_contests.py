@@ -31,7 +31,7 @@ class Account:
 
     def __init__(self, order, reverts):
         self.order, self.reverts, self.stored, self.lost = order, reverts, {}, set()
-        self.first_day, self.erased = MONDAY.date(), set()
+        self.first_day, self.erased, self.marked = MONDAY.date(), set(), set()
 
     def add(self, rows):
         """Each is a place in the order and a version. Returns how many keys are reverted."""
@@ -64,7 +64,12 @@ class Account:
                 ]
             if rivals:
                 self.stored[key] = rivals[-1]
-                self.lost.update(own for own in versions if own[:5] != rivals[-1][1][:5] and not self.reverts)
+                winner = rivals[-1][1]
+                self.lost.update(
+                    losers := [own for own in versions if own[:5] != winner[:5] and not self.reverts]
+                )
+                has_moved = any(own[3].date() != winner[3].date() or own in self.marked for own in losers)
+                self.marked.update([winner] * (has_moved and self.order != "updated"))
         self.sift()
         return reverted * (self.reverts is None)
 
@@ -73,7 +78,7 @@ class Account:
             return version[3].date() >= self.first_day and self.erased.isdisjoint([version[0], version[2]])
 
         self.stored = {key: own for key, own in self.stored.items() if stays(own[1])}
-        self.lost = set(filter(stays, self.lost))
+        self.lost, self.marked = set(filter(stays, self.lost)), set(filter(stays, self.marked))
 
     def cells(self):
         found = Counter()
@@ -153,7 +158,7 @@ def test_any_history_keeps_the_rows_and_the_hashes_that_it_should(
             dataset.erase(column, [str(label)], rng.randint(1, 4))
         account.sift()
         assert dataset.opened_cells(2, modes=["card", "station", "time:date"]) == account.cells()
-        assert len(hashes_in(dataset)) == len(account.lost)
+        assert len(hashes_in(dataset)) == len(account.lost) + len(account.marked)
 
 
 def nightly(tmp_path, night, station):

@@ -129,7 +129,7 @@ class Changing:
             dataset = self._dataset = row_identity.as_told(dataset, change, options)
             await complete_options(view, options)
             await late_options.refuse(view, dataset)
-            dataset = self._dataset = file_order.as_told(dataset, change, options)
+            dataset = self._dataset = file_order.as_told(dataset, notes, change, options)
             self.inputs, self._notes = await add_steps.planned(view, dataset, notes)
             columns = self.inputs.schema if self.inputs else existing(dataset.name, dataset)[1].schema
         dropped_days.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
@@ -263,7 +263,10 @@ class Changing:
             written = sum((Counter(own.rows_written) for own in counts), Counter[int]())
             whole = file_order.with_outcome([*notes.added, *added], len(notes.added), outcome, written)
             weeks = {pair for own in counts for pair in own.weeks_of_files}
-            return replace(notes, added=files_read_again.with_weeks(whole, weeks))
+            days = (day for own in counts for day in own.rows_by_day) if inputs else ()
+            return replace(
+                file_order.noted(notes, outcome, days), added=files_read_again.with_weeks(whole, weeks)
+            )
 
         view.writer.enter("save")
         notes = await self._compute(noted) if notes.added or added else notes
@@ -308,7 +311,9 @@ class Changing:
             self._dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
             files_read_again.weeks_to_store(self._dataset, known.values()),
             reverts=self._dataset.reverts,
-            unhashed=file_order.unhashed(self._dataset, self._change, self._view.spec.options),
+            unhashed=file_order.unhashed(self._dataset, notes, self._change, files, before)
+            if inputs and columns.key
+            else None,
         )
 
     async def _judge(
@@ -344,10 +349,11 @@ class Changing:
         )
         await row_checks.require_one_state(view, inputs, earlier)
         is_table, is_by_add = "from_memory" in view.spec.notes, view.spec.options.order == BY_ADD
-        return grid, [
+        read = (
             Added(file, digests[file.path], file.path, is_table, is_by_add, plain_digest=plain.get(file.path))
             for file in (own.file for own in sources)
-        ]
+        )
+        return grid, [file_order.as_added(self._dataset, self._notes, own) for own in read]
 
 
 async def _await_third_copies(view: View, folder: str) -> None:

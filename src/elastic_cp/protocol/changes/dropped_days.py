@@ -62,6 +62,7 @@ def without_rows(dataset: DatasetRecord) -> DatasetRecord:
         tile_files=(),
         lost_files=(),
         noted_unhashed=0,
+        removes_from=None,
         rows_by_day={},
         dropped_from=0,
         unloaded={},

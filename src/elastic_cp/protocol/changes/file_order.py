@@ -4,13 +4,14 @@ Rules:
 - A file's place is fixed at its add: by its path, or with `--order added` after all earlier files.
 - A table has no path. It comes after all that was added before it, and before all that is added later.
 - An add that would bring back a row which has lost is refused, until the user says whether the feed reverts.
-- So is one that would replace a row of a day whose corrections have no hashes, until the user decides.
+- So is one with a row that may have lost where no hash was kept, until the user decides.
 - Until an order is said, so is an add in which a stored file has another name by which other rows count.
 """
 
 import posixpath
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
+from datetime import date
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import file_checks
-from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.paths import feed_of, named_by
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
@@ -83,23 +84,53 @@ def question_of_reverts(fact: str) -> InputError:
     )
 
 
-def as_told(dataset: DatasetRecord, change: Change, options: InputOptions) -> DatasetRecord:
+def as_told(dataset: DatasetRecord, notes: Notes, change: Change, options: InputOptions) -> DatasetRecord:
     """The same object unless the add says something new of corrections."""
     if change.reverts is not None and not options.key:
         raise InputError("--reverts and --no-reverts are about corrections, so they need --key")
     if change.settled_before and not options.key:
         raise InputError("--settled-before is about corrections, so it needs --key")
-    if change.settled_before and day_of(change.settled_before) != dataset.unhashed_before:
-        dataset = replace(dataset, noted_unhashed=day_of(change.settled_before))
-    return dataset if change.reverts in (None, dataset.reverts) else replace(dataset, reverts=change.reverts)
+    told = replace(dataset, reverts=dataset.reverts if change.reverts is None else change.reverts)
+    if said := change.settled_before:
+        # A date that is about an upgrade must not lift the guard of every later drop.
+        is_dropped = any(own and said < own for own in (dataset.before, change.before))
+        told = replace(
+            told,
+            noted_unhashed=day_of(said) if dataset.unhashed_before else dataset.noted_unhashed,
+            removes_from=day_of(said) if is_dropped or notes.erases_outside_key(dataset) else None,
+        )
+    return dataset if told == dataset else told
 
 
-def unhashed(dataset: DatasetRecord, change: Change, options: InputOptions) -> Unhashed | None:
-    """With `--order COLUMN` an old copy loses by its own cell."""
-    if options.order_column or dataset.unhashed_before <= 0:
+def as_added(dataset: DatasetRecord, notes: Notes, file: Added) -> Added:
+    """A new file, with what had left the dataset before it came."""
+    dropped = (notes.first_day or 0, day_of(dataset.before)) if dataset.before else (0, 0)
+    return replace(file, dropped=dropped, follows_erasure=notes.erases_outside_key(dataset))
+
+
+def unhashed(
+    dataset: DatasetRecord, notes: Notes, change: Change, files: Sequence[Added], before: date | None
+) -> Unhashed | None:
+    """None if every row that has lost has left a hash. The next version's days begin with `before`."""
+    has_erased, said = notes.erases_outside_key(dataset), change.settled_before
+    if not (dataset.unhashed_before > 0 or before or has_erased or dataset.unloaded):
         return None
-    are_settled = dataset.reverts is False and change.settled_before is not None
-    return Unhashed(dataset.unhashed_before, day_of(dataset.before) if dataset.before else 0, are_settled)
+    return Unhashed(
+        before=dataset.unhashed_before,
+        lacks_winners=bool(dataset.dropped_from or has_erased or dataset.unloaded),
+        first_day=day_of(before) if before else 0,
+        dropped=np.array([own.dropped for own in files], np.int32).reshape(-1, 2),
+        hides_erased=np.array([own.follows_erasure or notes.has_corrections for own in files], np.bool_),
+        unloaded=sorted(dataset.unloaded),
+        removes_from=day_of(said) if said else dataset.removes_from,
+        are_settled=dataset.reverts is False and said is not None,
+    )
+
+
+def noted(notes: Notes, outcome: Outcome, days: Iterable[int]) -> Notes:
+    """After an add of rows of these `days`."""
+    first_day = min([*days, *filter(None, [notes.first_day])], default=None)
+    return replace(notes, first_day=first_day, has_corrections=notes.has_corrections or bool(outcome.hashed))
 
 
 def _question_of_days(files: Sequence[Added], outcome: Outcome, before: int) -> InputError:
@@ -107,11 +138,11 @@ def _question_of_days(files: Sequence[Added], outcome: Outcome, before: int) -> 
     names, first = some([files[at].name(at) for at in sorted({*numbers})]), date_of(min(days))
     return InputError(
         f"{names} would change {sum(rows):,} rows, of {first} to {date_of(max(days))}. The dataset keeps no "
-        "hashes of what was corrected on those days, as after an upgrade or a drop, so it cannot tell new "
-        "corrections from an old file that was converted, cut or merged. Nothing was added. If they are new "
-        f"corrections, say once --settled-before {first} or whichever earlier day the feed may still "
-        f"correct. If they are old copies, say --no-reverts --settled-before {date_of(before)} in this add, "
-        "and the stored rows stay"
+        "hashes that would tell if they were corrected before, as after an upgrade, a drop or an erasure. So "
+        "it cannot tell new rows from an old file that was converted, cut or merged. Nothing was added. If "
+        f"they are new, say once --settled-before {first} or whichever earlier day the feed may still "
+        f"correct. If they are old copies, say --no-reverts --settled-before "
+        f"{date_of(max(before, max(days) + 1))} in this add, and the stored rows stay"
     )
 
 

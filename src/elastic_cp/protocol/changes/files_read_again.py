@@ -98,8 +98,7 @@ def to_read(
 
 def incomplete(dataset: DatasetRecord, notes: Notes) -> set[int]:
     """The files that may have a row that supersedes its key, and is no longer stored."""
-    in_key = {column.source.lower() for column in (dataset.schema.key if dataset.schema else ())}
-    may_be_any, count = any(name.lower() not in in_key for name in notes.erased), len(notes.added)
+    may_be_any, count = notes.erases_outside_key(dataset), len(notes.added)
     return dataset.lacking.union(range(count if may_be_any else min(count, dataset.dropped_from)))
 
 

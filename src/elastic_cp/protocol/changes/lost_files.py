@@ -1,7 +1,7 @@
 """The files with the hashes of a dataset's lost rows: which of them a change replaces, and a node's part.
 
 Rules:
-- An add reads only those of its rows' weeks, and writes none if no row loses to a different one.
+- An add reads those of its rows' weeks, or all if a row is of a dropped day. It writes none if no row loses.
 - A drop lets go of whole weeks, and rewrites a part of one. An erasure rewrites them all.
 - Where a file cannot be rewritten, it goes, which keeps nothing that must leave.
 - The record notes the days that have lost hashes, so that adds ask before they replace rows of those.
@@ -68,12 +68,11 @@ def sorted_out(
 def unhashed_before(
     dataset: DatasetRecord, new: DatasetRecord, plan: Plan, forgotten: Iterable[TileFile], *, refiles: bool
 ) -> int:
-    """That of the `new` version."""
-    ends = [dataset.unhashed_before, *(own.last_day + 1 for own in forgotten)]
-    if plan.reverts or (refiles and any(ends)):
+    """That of the `new` version. Marks stand in for the hashes of dropped days."""
+    ends = [own.last_day + 1 for own in forgotten if own.last_day >= (plan.first_day or 0)]
+    ends.append(dataset.unhashed_before)
+    if plan.reverts or (refiles and (any(ends) or dataset.before)):
         ends.append(new.end_day)
-    if new.before != dataset.before:
-        ends.append(plan.first_day or 0)
     return max(ends)
 
 
@@ -88,12 +87,12 @@ class RangeFiles:
         self,
         session: Session,
         request: m.Rewrite,
-        weeks: Collection[int],
+        weeks: Collection[int] | None,
         save: Callable[[str, Array], Awaitable[Stored]],
     ) -> None:
-        """The new rows are of these `weeks`."""
+        """The new rows are held against the hashes of these `weeks`, or of all."""
         self._session, self._request, self._save = session, request, save
-        self._known = [own for own in request.lost if week_of(own.tiles.first_day) in weeks]
+        self._known = [own for own in request.lost if weeks is None or week_of(own.tiles.first_day) in weeks]
         self._loaded: dict[str, LostRows] = {}
         self._waiting: list[LostRows] = []
         self._numbers = itertools.count()

@@ -36,6 +36,10 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """That of its plain bytes, if it has been compressed since its add, or came so and has a key."""
     origin: str | None = None
     """Its first place if that was another, or that of the file whose rows it only repeats."""
+    dropped: tuple[int, int] = (0, 0)
+    """The first and the end of the days that had been dropped when it came. It may correct their rows."""
+    follows_erasure: bool = False
+    """A label outside the key had been erased when it came, so it may correct that label's rows."""
 
     @property
     def path(self) -> str:
@@ -85,6 +89,10 @@ class Notes(msgspec.Struct, frozen=True):
     """Digests, by column."""
     has_all_facts: bool = False
     """The record's `schema` and `seen` speak for every file. In format 3 they did not."""
+    first_day: int | None = None
+    """The earliest of any row that was added."""
+    has_corrections: bool = False
+    """Some row has lost to a different one."""
     former: tuple[_FormerAdded, ...] = msgspec.field(default=(), name="added")
 
     def __post_init__(self) -> None:
@@ -92,6 +100,11 @@ class Notes(msgspec.Struct, frozen=True):
         if self.former:
             force_setattr(self, "added", tuple(own.migrated() for own in self.former))
             force_setattr(self, "former", ())
+
+    def erases_outside_key(self, dataset: DatasetRecord) -> bool:
+        """Whether an erasure can take one version of a row, and leave another."""
+        in_key = {column.source.lower() for column in (dataset.schema.key if dataset.schema else ())}
+        return any(name.lower() not in in_key for name in self.erased)
 
 
 async def load(view: View, dataset: DatasetRecord, *, needs_files: bool) -> Notes:

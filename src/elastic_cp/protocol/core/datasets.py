@@ -224,6 +224,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Whether its feed takes corrections back. None until the user has said."""
     noted_unhashed: int | None = None
     """None until this release has changed it. Read `unhashed_before`."""
+    removes_from: int | None = None
+    """The user's word: rows of this day and later ones are corrections, even if dropped or erased."""
     notes: Named | None = None
     """Every input file that was ever added, and the digests of the erased labels."""
     sample: Named | None = None

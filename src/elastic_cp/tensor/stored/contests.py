@@ -5,7 +5,8 @@ Rules:
 - No two live rows share a key, so new rows meet at most one. A loser is cancelled or never stored.
 - A row that loses to a different one is remembered (`lost_rows.py`). If it wins again, that is a revert.
 - In a feed that never reverts, such a row is an old copy, and loses.
-- On days whose corrections have no hashes, any row that would replace a different one may be such a copy.
+- Where no hash could have been kept, a row may be such a copy. `Unhashed` tells where, and it is *doubted*.
+- A hash goes with its row's day. So a winner over a row of another day is *marked*, by a hash of its own.
 - A row that is read again only for its key supersedes new rows, but no stored one.
 """
 
@@ -17,13 +18,15 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.stored.columns import FILE, Column, each
+from elastic_cp.tensor.stored.columns import FILE, Column, each, week_of
 from elastic_cp.tensor.stored.lost_rows import Hasher, LostRows
 from elastic_cp.tensor.stored.row_matcher import ORIGIN, are_stored, compared_columns, first_equals, without
 from elastic_cp.tensor.stored.rows import Rows, prefixes
 
 TABLE_RANK = -1
 """Of a table from memory. It supersedes all files with lower numbers, and all others supersede it."""
+_MARK = np.uint64(0x9E3779B97F4A7C15)
+"""Turns a row's hash into that of its mark."""
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -38,7 +41,9 @@ class Outcome(msgspec.Struct, frozen=True):
     reverted: list[tuple[int, int]] = []
     """The file's rows have won, and had lost before."""
     doubted: list[tuple[int, int, int]] = []
-    """The file's rows of this day would replace different ones, and no hash tells if they lost before."""
+    """The file's rows of this day would change what counts, and no hash tells if they lost before."""
+    hashed: list[tuple[int, int]] = []
+    """The file's rows have lost to different ones, of any file."""
 
     @staticmethod
     def total(parts: Sequence["Outcome"]) -> "Outcome":
@@ -51,14 +56,25 @@ class Outcome(msgspec.Struct, frozen=True):
         return msgspec.convert({name: summed(name) for name in Outcome.__struct_fields__}, Outcome)
 
 
-class Unhashed(msgspec.Struct, frozen=True):
-    """The days on which rows may have been corrected without leaving a hash."""
+class Unhashed(msgspec.Struct, frozen=True, eq=False, kw_only=True):
+    """Where a row may have lost before without leaving a hash. Days count from 1970."""
 
     before: int
+    """Rows of earlier days may have been corrected unnoted."""
+    lacks_winners: bool
+    """Their corrections may have left the dataset since, so even a row without a rival is doubted."""
     first_day: int
-    """Rivals that are both of earlier days are dropped, whichever counts."""
-    are_settled: bool = False
-    """The add says that their stored rows stay."""
+    """Earlier rows are dropped."""
+    dropped: np.ndarray
+    """For each file, the first and the end of the days that had been dropped when it came."""
+    hides_erased: np.ndarray
+    """For each file, whether its rows may have had other versions with an erased label."""
+    unloaded: list[int]
+    """Weeks, whose rows meet no rival meanwhile."""
+    removes_from: int | None
+    """The user's word: rows of this day and later ones are corrections, even if they are not stored."""
+    are_settled: bool
+    """The add says that doubted rows are old copies."""
 
 
 class Settled(NamedTuple):
@@ -123,6 +139,7 @@ class Contest:
         reverts: bool | None,
         read_again: Sequence[int],
         unhashed: Unhashed | None,
+        are_erased: Callable[[Rows], Array],
     ) -> None:
         """`ranks` has each file's place. `reverts` is what the user has said of the feed."""
         self.remembered: list[LostRows] = []
@@ -131,7 +148,7 @@ class Contest:
         self._compared, self._hasher = compared_columns(columns, has_key=True), hasher
         self._ordering = [at for at, own in enumerate(columns) if own.role == "order"]
         self._ranks, self._reverts, self._read_again = ranks, reverts, read_again
-        self._unhashed = unhashed
+        self._unhashed, self._are_erased = None if reverts else unhashed, are_erased
         self.outcome = Outcome()
 
     def settle(self, new: Rows, rivals: Sequence[Rows], are_wanted: Callable[[Rows], Array | int]) -> Settled:
@@ -141,6 +158,8 @@ class Contest:
         known = self._remembered_of(rows)
         is_suspect = self._are_suspect(rows, known)
         is_met = is_suspect.copy()
+        if (unhashed := self._unhashed) and unhashed.lacks_winners:
+            is_met |= np.maximum(self._hasher.days(rows), 0) < unhashed.before
         is_met[later] = is_met[firsts] = True
         if not is_met.any():
             return Settled(new, new.only(False), 0, 0)
@@ -152,9 +171,11 @@ class Contest:
         is_hashed = (is_mixed | field.sorted(is_suspect[is_met])) & (self._reverts is not True)
         hashes = field.hashes(self._hasher, is_hashed)
         has_lost = is_hashed & np.isin(hashes, known.hashes if known else ())
+        is_marked = is_hashed & np.isin(hashes ^ _MARK, known.hashes if known else ())
+        days = np.maximum(field.sorted(self._hasher.days(field.rows)), 0)
         if self._reverts is None:
             self._note(reverted=_counted(self._are_reverts(field, has_lost), field.files))
-        winner = self._winners(field, hashes, has_lost)
+        winner = self._winners(field, days, hashes, has_lost, is_marked)
         is_loser = (winner != field.places) & (field.is_new | is_wanted[winner])
         is_beaten, is_equal = is_loser & is_wanted & (winner >= 0), field.equals(winner, but=self._ordering)
         pairs = field.files, field.files[winner]
@@ -165,8 +186,12 @@ class Contest:
             corrected=_counted(is_corrected & (field.places < winner), *pairs),
             outdated=_counted(is_corrected & (field.places > winner), *pairs),
         )
-        if (is_due := is_beaten & is_hashed & ~is_equal & ~has_lost).any():
+        if (is_due := (is_hashed := is_beaten & is_hashed & ~is_equal) & ~has_lost).any():
             self.noted.append(self._hasher.described(field.only(is_due)))
+            self._note(hashed=_counted(is_due, field.files))
+        if not self._ordering and (has_moved := is_hashed & (is_marked | (days != days[winner]))).any():
+            marks = self._hasher.described(field.only(np.isin(field.places, winner[has_moved])))
+            self.noted.append(msgspec.structs.replace(marks, hashes=marks.hashes ^ _MARK))
         return Settled(
             without(new, field.origins[is_loser & field.is_new]),
             field.only(is_loser & ~field.is_new),
@@ -216,20 +241,42 @@ class Contest:
         is_back = np.where(repeats_stored, field.last_of(corrects) > field.stored, has_lost)
         return np.asarray(is_back & self._are_fresh(field) & (field.places == field.last))
 
-    def _winners(self, field: _Field, hashes: Array, has_lost: Array) -> Array:
+    def _winners(self, field: _Field, days: Array, hashes: Array, has_lost: Array, is_marked: Array) -> Array:
         """For each row, the place of the one that counts for its key, or -1."""
         winner = self._first_comers(field, hashes, has_lost) if self._reverts is False else field.last
-        if not self._unhashed or self._reverts:
+        if not (unhashed := self._unhashed):
             return winner
-        held, days = field.last_of(~self._are_fresh(field)), field.sorted(self._hasher.days(field.rows))
-        earlier, later = np.sort(np.maximum([days, days[held]], 0), axis=0)
-        is_doubted = (held >= 0) & (field.places > held) & ~field.equals(held) & ~has_lost
-        is_doubted &= (earlier < self._unhashed.before) & (later >= self._unhashed.first_day)
-        if self._unhashed.are_settled:
-            return self._first_comers(field, hashes, has_lost | is_doubted)
-        is_doubted &= (field.places == winner) | (field.files != field.files[winner])
-        self._note(doubted=_counted(is_doubted, field.files, earlier))
+        is_fresh, is_erased = self._are_fresh(field), field.sorted(self._are_erased(field.rows))
+        held, is_kept = field.last_of(~is_fresh), (days >= unhashed.first_day) & ~is_erased
+        earlier, later = np.sort([days, np.where(held < 0, days, days[held])], axis=0)
+        is_unnoted = is_fresh & ~has_lost & (earlier < unhashed.before)
+        returns = is_unnoted & (held < 0) & is_kept & unhashed.lacks_winners
+        replaces = is_unnoted & (held >= 0) & (field.places > held) & ~field.equals(held)
+        replaces &= (later >= unhashed.first_day) & (not self._ordering)  # There it loses by its own cell.
+        removes = is_fresh & ~has_lost & self._may_have_left(field, days, is_kept, is_erased, is_marked)
+        if unhashed.are_settled:
+            return self._first_comers(field, hashes, has_lost | returns | replaces | removes)
+        is_doubted = (returns | replaces | removes) & (field.places == winner)
+        is_doubted |= replaces & (field.files != field.files[winner])
+        self._note(doubted=_counted(is_doubted, field.files, np.where(replaces, earlier, days)))
         return winner
+
+    def _may_have_left(
+        self, field: _Field, days: Array, is_kept: Array, is_erased: Array, is_marked: Array
+    ) -> Array | bool:
+        """The rows that would replace a kept one, and whose earlier copy could have left without a trace."""
+        if not (unhashed := self._unhashed) or self._ordering:
+            return False
+        rival = np.where(field.stored < 0, field.last_of(is_kept), field.stored)
+        theirs = field.files[rival]
+        first, end = unhashed.dropped[theirs].T
+        has_left = (days < unhashed.first_day) & (is_marked[rival] | ((first <= days) & (days < end)))
+        has_left |= is_erased & unhashed.hides_erased[theirs]
+        has_left |= (field.stored >= 0) & np.isin(week_of(days), unhashed.unloaded)
+        if unhashed.removes_from is not None:
+            has_left &= days < unhashed.removes_from
+        has_rival = (rival >= 0) & is_kept[rival] & (field.places > rival) & (field.files != theirs)
+        return np.asarray(has_left & has_rival & ~field.equals(rival))
 
     def _first_comers(self, field: _Field, hashes: Array, has_lost: Array) -> Array:
         """For each row, the place of its key's last that is no old copy, or -1."""

@@ -124,8 +124,11 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
         """On which stored rows can equal new ones. A key can recur on any."""
         return None if self.ranks is not None or self.dated is None else self._days_of(new)
 
-    def weeks_of(self, new: "NewRows") -> set[int]:
-        return {int(week_of(day)) for day in self._days_of(new).tolist()}
+    def weeks_of(self, new: "NewRows") -> set[int] | None:
+        """Whose hashes its rows are held against. None for all: a dropped day's row may meet any mark."""
+        days = self._days_of(new)
+        is_early = self.first_day is not None and (days < self.first_day).any()
+        return None if is_early else {int(week_of(day)) for day in days.tolist()}
 
     def _days_of(self, new: "NewRows") -> Array:
         if self.dated is None:
@@ -217,7 +220,7 @@ class Rewriter:
         if plan.ranks is not None:
             hasher = Hasher(plan.form, self._lists, self._dated, plan.salt)
             self._contest = Contest(
-                self._columns, plan.ranks, hasher, plan.reverts, list(plan.again), plan.unhashed
+                self._columns, plan.ranks, hasher, plan.reverts, [*plan.again], plan.unhashed, self._erasable
             )
         self._whole: dict[int, Portion] = {}
         """By file, those of the present range that have all columns."""
@@ -634,6 +637,15 @@ class Rewriter:
                     "was changed. Say once which column tells a row's date, with "
                     + date_column.choices(self._plan.form.schema)
                 )
+
+    def _erasable(self, rows: Rows) -> Array:
+        """Whether each row has an erased label. Codes that joined the lists later are of stored rows."""
+        found, long = np.zeros(rows.size, np.bool_), self._plan.long_column.name
+        if long in self._erased:
+            found |= np.repeat(self._erased[long].among(rows.labels), rows.lengths)
+        for index, is_allowed in self._is_allowed.items():
+            found |= ~np.append(is_allowed, True).take(each(rows.columns[index], rows.size), mode="clip")
+        return found
 
     def _are_erased(self, column: str, labels: Labels) -> Array:
         is_erased, doubted = self._erased[column].judged(labels, Met())
