@@ -153,10 +153,10 @@ def test_an_erasure_that_is_cancelled_while_its_lists_are_sent_names_and_keeps_n
     async def story(world, taps):
         send = Uploader.send_lists
 
-        async def cancel_and_send(uploader, job, spec):
+        async def cancel_and_send(uploader, job, *others):
             await world.control.cancel(job)
             await asyncio.sleep(5)
-            return await send(uploader, job, spec)
+            return await send(uploader, job, *others)
 
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(Uploader, "send_lists", cancel_and_send)

@@ -6,7 +6,6 @@ import datetime
 import os
 import time
 from collections.abc import Callable, Collection
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -38,6 +37,7 @@ from elastic_cp.protocol.access import shard_renderer
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.export_files import Destination, Exported, ExportStalled, export
 from elastic_cp.protocol.access.file_download import warm_rows
+from elastic_cp.protocol.access.label_files import whole_inputs
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import LOAD_PHASES, Found, Inputs, JobRecord
 from elastic_cp.tensor.days.calendar import EPOCH, weekday_bounds
@@ -78,7 +78,7 @@ async def export_into(
         nonlocal summary, needs_long
         record = exported.record
         patience = Patience(stall_timeout_s)
-        inputs = await patience.during(patience.with_ledger(partial(control.inputs, record)))
+        inputs = await patience.during(whole_inputs(control, record, patience))
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
         summary = public.recorded(_summary(exported, inputs), record)

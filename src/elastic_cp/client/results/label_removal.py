@@ -29,6 +29,7 @@ from elastic_cp.client.scratch import DRAFT
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
+from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.labelling import marks
 from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest
@@ -190,11 +191,21 @@ class Erasure:
             size - self.held.get(mode, 0) for mode, size in zip(summary.modes, summary.shape, strict=True)
         ]
         summary = replace(summary, options=options, events=list(map(self._event_without, summary.events)))
-        summary = summary.with_labels(lambda mode, own: (~self._are_listed(mode, text_array(own))).tolist())
+        inputs = [
+            replace(own, path=path_labels.bare(own.path, self._star_if_listed)) for own in summary.inputs
+        ]
+        summary = replace(summary, inputs=inputs).with_labels(
+            lambda mode, own: (~self._are_listed(mode, text_array(own))).tolist()
+        )
         return replace(summary, shape=shape, erased_labels=summary.erased_labels | erased)
 
+    def _star_if_listed(self, column: str, label: str) -> str | None:
+        """A folder may call the column by another name."""
+        return "*" if any(self._are_listed(name, text_array([label])).any() for name in self._lists) else None
+
     def _event_without(self, event: Event) -> Event:
-        forms = event.text, without_paths(event.text), "its text named an erased label"
+        text = path_labels.bare_text(event.text, self._star_if_listed)
+        forms = text, without_paths(text), "its text named an erased label"
         return replace(event, text=next(text for text in forms if not self._quotes_any(text)))
 
     def _quotes_any(self, text: str) -> bool:

@@ -12,6 +12,8 @@ import threading
 import traceback
 from pathlib import Path
 
+from elastic_cp.tensor.input import path_labels
+
 LOG_BYTES = 2 << 20
 MOST_WAITING_LINES = 10_000
 ERROR_WAIT_S = 1.0
@@ -43,6 +45,9 @@ class DetachedHandler(logging.handlers.QueueHandler):
 
 class Formatter(logging.Formatter):
     def format(self, record: logging.LogRecord) -> str:
+        return path_labels.bare_text(self._without_quotes(record))
+
+    def _without_quotes(self, record: logging.LogRecord) -> str:
         if not (record.exc_info and (error := record.exc_info[1])):
             return super().format(record)
         plain = logging.makeLogRecord(vars(record) | {"exc_info": None, "exc_text": None})

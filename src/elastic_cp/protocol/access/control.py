@@ -332,7 +332,8 @@ class Control:
         uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s, self._on_stall)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start, earlier_sums) if warm_start else None
-        lists = await uploader.send_lists(job, spec) if label_files.JobLists.of(spec) else None
+        own = label_files.JobLists.of(spec, uploads=files)
+        lists = await uploader.send_lists(job, spec, own) if own else None
 
         def complete(old: JobRecord) -> JobRecord:
             new = replace(old, uploading=False, uploads=uploads, warm_start=warm, lists=lists)

@@ -11,7 +11,7 @@ from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import distance, label_files
 from elastic_cp.protocol.core.label_files import JobLists
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
-from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.records import Inputs, JobRecord
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.jobs import migration
@@ -24,11 +24,18 @@ async def with_lists(control: Control, record: JobRecord, patience: Patience) ->
     """They are waited for, as a version's files are."""
     if record.has_long_lists:
         return await _before_its_migration(control, record, patience)
-    if record.lists is None:
-        return record
+    return (await _lists(control, record, patience)).put_in(record) if record.lists else record
+
+
+async def whole_inputs(control: Control, record: JobRecord, patience: Patience) -> Inputs | None:
+    found = await patience.with_ledger(partial(control.inputs, record))
+    return (await _lists(control, record, patience)).listed if found and found.is_bare else found
+
+
+async def _lists(control: Control, record: JobRecord, patience: Patience) -> JobLists:
+    assert record.lists is not None
     what = f"the filters and lists of job {record.id}"
-    data = await fetch(control, record.id, record.lists, 0, what, patience)
-    return label_files.unpack(data, JobLists).put_in(record)
+    return label_files.unpack(await fetch(control, record.id, record.lists, 0, what, patience), JobLists)
 
 
 async def _before_its_migration(control: Control, record: JobRecord, patience: Patience) -> JobRecord:

@@ -12,6 +12,7 @@ from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.protocol.listing.messages import ListInputs
 from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.tensor.input import path_labels
 
 LISTING_TIMEOUT_S = 30.0
 
@@ -84,15 +85,21 @@ async def _only_on(control: Control, name: str) -> dict[str, str]:
     (leaving, staying), nodes = await _machines(control, name), await control.nodes()
     if not leaving or any(node.alive and node.member.machine in leaving for node in nodes):
         return {}
-    lost: dict[str, str] = {}
+    lost: dict[tuple[str, str], str] = {}
+    """By path, and for a bare one by content too."""
     for record in (await control.registry.readable_jobs())[0].values():
         for run in () if record.deleted else range(record.run + 1):  # A restart may be waiting to list.
             inputs = await control.inputs(replace(record, run=run))
-            for machines, paths in inputs.by_holders().items() if inputs else ():
-                if machines & leaving and not machines & staying:
-                    lost |= dict.fromkeys(paths, record.id)
+            for machines, files in inputs.by_holders().items() if inputs else ():
+                if inputs and machines & leaving and not machines & staying:
+                    lost |= {
+                        (own.path, own.fingerprint * (inputs.is_bare and "=*" in own.path)): record.id
+                        for own in files
+                    }
     if lost:
-        found = await input_discovery.find(control, nodes, ListInputs(tuple(lost), only_allowed=True))
-        for source in found.sources:
-            lost.pop(source.file.path, None)
-    return lost
+        patterns = tuple(dict.fromkeys(path for path, _ in lost))
+        found = await input_discovery.find(control, nodes, ListInputs(patterns, only_allowed=True))
+        for file in (source.file for source in found.sources):
+            lost.pop((file.path, ""), None)
+            lost.pop((path_labels.bare(file.path), file.fingerprint), None)
+    return {path: job for (path, _), job in lost.items()}

@@ -86,9 +86,9 @@ class Uploader:
         stored = [await self._send(f"{path}/{index}", data) for index, data in enumerate(files)]
         return WarmStart(tuple(modes), Folder(path, tuple(stored)))
 
-    async def send_lists(self, job: str, spec: Spec) -> Folder:
+    async def send_lists(self, job: str, spec: Spec, lists: label_files.JobLists) -> Folder:
         path = f"{job}/{label_files.folder_name(label_files.LISTS, spec)}"
-        data = label_files.pack(label_files.JobLists.of(spec))
+        data = label_files.pack(lists)
         while True:
             having: list[Member] = []
             stored = await self._send(f"{path}/0", data, having)

@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import files_read_again, identity, row_identity, spellings
+from elastic_cp.protocol.changes import erased_folders, files_read_again, identity, row_identity, spellings
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.epochs import job_lists
 from elastic_cp.protocol.epochs.view import Superseded, View, some
 from elastic_cp.protocol.listing import inputs as listing
 from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
@@ -33,10 +34,10 @@ SHORT_LABELS = 20_000
 
 async def planned(view: View, dataset: DatasetRecord, notes: Notes) -> tuple[Inputs | None, Notes]:
     """The add's plan as the ledger has it, or None if no file is to be read; and the notes by that plan."""
-    registry, recognized = view.cluster.registry, Recognized()
-    if (inputs := await registry.inputs(view.writer.record)) is None:
+    recognized = Recognized()
+    if (inputs := await job_lists.inputs(view)) is None:
         recognized = await _write_plan(view, dataset, notes)
-        inputs = await registry.inputs(view.writer.record)
+        inputs = await job_lists.inputs(view)
     if inputs:
         if not inputs.sources:  # The job has been deleted.
             raise Superseded
@@ -63,8 +64,9 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
     emptied = await identity.trimmed_to_nothing(
         view, dataset, notes, [s for s in sources if s.file.path in empty]
     )
+    erased = erased_folders.known(sources, {own.path for own in notes.added}, notes.erased, dataset.salt)
     wanted, recognized = await _to_read(
-        view, dataset, notes, [s for s in sources if s.file.path not in empty], emptied
+        view, dataset, notes, [s for s in sources if s.file.path not in empty | erased], emptied
     )
     looked_at = empty | {source.file.path for source in wanted}
     found = await listing.described(

@@ -1,8 +1,9 @@
-"""What a dataset remembers beside its rows. It holds no label."""
+"""What a dataset remembers beside its rows. It holds no label but those in its files' paths."""
 
 import msgspec
 from msgspec.structs import force_setattr, replace
 
+from elastic_cp.protocol.changes import erased_folders
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord
@@ -10,6 +11,7 @@ from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.source import InputFile
 from elastic_cp.tensor.stored import erasures
 
@@ -123,12 +125,27 @@ async def load(view: View, dataset: DatasetRecord, *, needs_files: bool) -> Note
 
 async def saved_in(view: View, dataset: DatasetRecord, notes: Notes, loaded: Notes) -> DatasetRecord:
     """The record with these notes. Dropping whole weeks writes nothing, and so works on full disks."""
+    if notes.erased:
+        notes = await view.cluster.host.threads.compute(lambda: _without_erased_folders(notes, dataset.salt))
     if dataset.notes and notes == loaded:
         return dataset
     saved = await save(view, notes, f"{dataset.claim_folder}/notes")
     if dataset.notes and not (loaded.added or notes.added):
         return replace(dataset, addendum=saved)
     return replace(dataset, notes=saved, addendum=None)
+
+
+def _without_erased_folders(notes: Notes, salt: bytes) -> Notes:
+    change = erased_folders.digester(notes.erased, salt)
+
+    def renamed(own: Added) -> Added:
+        place, origin = (
+            path_labels.bare(own.place, change),
+            own.origin and path_labels.bare(own.origin, change),
+        )
+        return replace(own, file=path_labels.bare_file(own.file, change), place=place, origin=origin)
+
+    return replace(notes, added=tuple(map(renamed, notes.added)))
 
 
 def _are_at_hand(view: View, dataset: DatasetRecord) -> bool:

@@ -3,15 +3,17 @@
 Rules:
 - A record in the ledger is *bare*: each list of labels, or of their hashes, is replaced by `FILED`, and the
   record names the file that has them. Whoever needs the lists reads that file, and has the *whole* record.
+- A folder's name such as `card=123` has a label too. The ledger has such paths as `path_labels.py` bares
+  them, and the job's lists have them whole.
 - A message that may quote the input is a *quote*. It lies in a file too, and its event has only a summary.
 - A file is durable before a record names it, and never changes. It has random bytes, so that no guessed label
   can be tried against its checksum.
-- A record without lists or quotes has no such file.
+- A record without lists, quotes or such paths has no such file.
 """
 
 import re
 import secrets
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Generic, TypeVar
 
 import msgspec
@@ -20,9 +22,10 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
-from elastic_cp.protocol.core.records import JobRecord, Spec
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Source, Spec, Upload
+from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.source import Filter, InputOptions
+from elastic_cp.tensor.source import Filter, InputFile, InputOptions
 
 T = TypeVar("T")
 
@@ -62,10 +65,20 @@ class JobLists(msgspec.Struct, frozen=True):
     salt: bytes = b""
     """These two of an erasure. The salt must not outlast the dataset, whose receipts do."""
     origin: str | None = None
+    patterns: tuple[str, ...] = ()
+    moved: tuple[tuple[str, str], ...] = ()
+    uploads: tuple[InputFile, ...] = ()
+    listed: Inputs | None = None
+    """Each of these four only if its paths have labels."""
 
     @staticmethod
-    def of(spec: Spec, said: InputOptions | None = None, dataset: InputOptions | None = None) -> "JobLists":
-        erases = spec.change.erases if spec.change else ()
+    def of(
+        spec: Spec,
+        said: InputOptions | None = None,
+        dataset: InputOptions | None = None,
+        uploads: Sequence[InputFile] = (),
+    ) -> "JobLists":
+        erases, moved = (spec.change.erases, spec.change.moved) if spec.change else ((), ())
         return JobLists(
             Lists.of(spec.options),
             Lists.of(said or spec.options),
@@ -73,6 +86,9 @@ class JobLists(msgspec.Struct, frozen=True):
             erases if any(digests for _, digests in erases) else (),
             spec.change.salt if spec.change else b"",
             spec.notes.get(ORIGIN_NOTE),
+            spec.inputs if _bare_paths(spec.inputs) != spec.inputs else (),
+            moved if tuple(map(_bare_paths, moved)) != moved else (),
+            tuple(uploads) if any(path_labels.bare_file(own) is not own for own in uploads) else (),
         )
 
     def __bool__(self) -> bool:
@@ -81,7 +97,12 @@ class JobLists(msgspec.Struct, frozen=True):
     def put_in(self, record: JobRecord) -> JobRecord:
         if (spec := record.spec) is None:
             return record
-        spec = replace(spec, options=self.options.put_in(spec.options))
+        spec = replace(spec, options=self.options.put_in(spec.options), inputs=self.patterns or spec.inputs)
+        if spec.change and self.moved:
+            spec = replace(spec, change=replace(spec.change, moved=self.moved))
+        if self.uploads and record.uploads:
+            files = zip(record.uploads, self.uploads, strict=True)
+            record = replace(record, uploads=tuple(replace(own, file=file) for own, file in files))
         if self.origin:
             spec = replace(spec, notes=spec.notes | {ORIGIN_NOTE: self.origin})
         if spec.change and (self.erases or self.salt):
@@ -124,9 +145,55 @@ def bare(options: InputOptions) -> InputOptions:
 
 def bare_spec(spec: Spec) -> Spec:
     if change := spec.change:
-        change = replace(change, erases=tuple((name, b"") for name, _ in change.erases), salt=b"")
+        erases, moved = tuple((name, b"") for name, _ in change.erases), tuple(map(_bare_paths, change.moved))
+        change = replace(change, erases=erases, salt=b"", moved=moved)
     notes = {name: FILED if name == ORIGIN_NOTE else note for name, note in spec.notes.items()}
-    return replace(spec, options=bare(spec.options), change=change, notes=notes)
+    return replace(
+        spec, inputs=_bare_paths(spec.inputs), options=bare(spec.options), change=change, notes=notes
+    )
+
+
+def _bare_paths(paths: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(map(path_labels.bare, paths))
+
+
+def _bare_upload(upload: Upload) -> Upload:
+    return replace(upload, file=path_labels.bare_file(upload.file))
+
+
+def bare_inputs(inputs: Inputs) -> Inputs:
+    """The same object if no path has a label. Otherwise it tells only which machines hold the files."""
+
+    def bare_source(own: Source) -> Source:
+        return replace(
+            own, file=path_labels.bare_file(own.file), upload=own.upload and _bare_upload(own.upload)
+        )
+
+    plan = inputs.recognized
+    paths = [own.file.path for own in inputs.sources]
+    if plan:
+        paths += [*plan.paths.values(), *(path for pair in plan.moves for path in pair)]
+        paths += (file.path for file, _ in plan.compressed.values())
+    if all(path_labels.bare(path) == path for path in paths):
+        return inputs
+    return replace(inputs, sources=tuple(map(bare_source, inputs.sources)), recognized=None, is_bare=True)
+
+
+def with_bare_paths(record: JobRecord) -> JobRecord:
+    """For every write. The paths of its uploads, and those in its messages."""
+    texts = [
+        record.reason or "",
+        *(own.text for own in record.events),
+        *(own.file.path for own in record.uploads),
+    ]
+    if not any("=" in text for text in texts):
+        return record
+    return replace(
+        record,
+        uploads=tuple(map(_bare_upload, record.uploads)),
+        reason=record.reason and path_labels.bare_text(record.reason),
+        events=tuple(replace(own, text=path_labels.bare_text(own.text)) for own in record.events),
+    )
 
 
 def bare_job(record: JobRecord) -> JobRecord:

@@ -114,15 +114,17 @@ class Inputs(msgspec.Struct, frozen=True):
     dataset: VersionRead | None = None
     recognized: Recognized | None = None
     """In an add. With the sources and the schema, it is the whole plan that every epoch works from."""
+    is_bare: bool = False
+    """Its paths had labels, so the job's lists have the whole of it. See `label_files.py`."""
 
-    def by_holders(self) -> dict[frozenset[str], list[str]]:
-        """The paths that lay on machines, by the machines that are known to have had them."""
-        paths, everywhere = dict[frozenset[str], list[str]](), frozenset(self.seen_on)
+    def by_holders(self) -> dict[frozenset[str], list[InputFile]]:
+        """The files that lay on machines, by the machines that are known to have had them."""
+        files, everywhere = dict[frozenset[str], list[InputFile]](), frozenset(self.seen_on)
         for source in self.sources:
             if not (source.upload or objects.is_url(source.file.path)):
                 holders = frozenset(source.machines) if source.machines else everywhere
-                paths.setdefault(holders, []).append(source.file.path)
-        return paths
+                files.setdefault(holders, []).append(source.file)
+        return files
 
 
 class Layout(msgspec.Struct, frozen=True, kw_only=True):

@@ -221,7 +221,12 @@ class Registry:
 
     async def update_job(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
         """Applies `change` to the current record exactly once. If it raises, nothing is written."""
-        once = _applied_once(change)
+
+        def bare(record: JobRecord) -> JobRecord:
+            new = change(record)
+            return label_files.with_bare_paths(new) if new is not record and new.is_bare else new
+
+        once = _applied_once(bare)
 
         def if_found(record: JobRecord | None) -> JobRecord:
             if record is None:
@@ -235,7 +240,7 @@ class Registry:
 
     async def fix_inputs(self, record: JobRecord, inputs: Inputs) -> Inputs:
         """The first list to be written stands, unless a later epoch has pinned the dataset anew."""
-        key = f"inputs/{record.id}/{record.run}"
+        key, inputs = f"inputs/{record.id}/{record.run}", label_files.bare_inputs(inputs)
         fixed = await self._swap(key, Inputs, lambda found: _standing(found, record) or inputs)
         if inputs.sources and not fixed.sources:
             raise InputError(f"job {record.id} was deleted")
@@ -247,12 +252,12 @@ class Registry:
             await self._swap(key, Inputs, lambda found: found if found == _ERASED else _ERASED)
 
     async def strip_inputs(self, record: JobRecord) -> None:
-        """For the migration. Up to format 4 they had the filters of the job's dataset."""
+        """For the migration. Up to format 4 they had whole paths, and the filters of the job's dataset."""
 
         def bare(found: Inputs | None) -> Inputs:
             if found and (read := found.dataset) and label_files.has_labels(read.options):
                 return replace(found, dataset=replace(read, options=label_files.bare(read.options)))
-            return found or _ERASED
+            return label_files.bare_inputs(found) if found and not found.is_bare else found or _ERASED
 
         for key in (f"inputs/{record.id}/{run}" for run in range(record.run + 1)):
             if (found := await self._read(key, Inputs)) and bare(found) is not found:

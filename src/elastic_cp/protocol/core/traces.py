@@ -1,7 +1,7 @@
 """Every place where a cluster can hold a label of a dataset, and what takes it from there.
 
 Place                                           It goes
-The dataset's files, its lists and its filters  With the change itself; old files once no job reads them
+The dataset's files, lists, filters and paths   With the change itself; old files once no job reads them
 An unfinished change's uploads and lists        When it ends. An erasure is pending until then.
 A change's quotes, such as its refusal          When the user deletes the job, which `dataset show` lists
 A fit of an earlier version                     Likewise

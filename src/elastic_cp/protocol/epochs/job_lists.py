@@ -4,7 +4,8 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.label_files import JobLists
-from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.records import Inputs, Spec
+from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.epochs.view import Stall, View, some
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.source import InputOptions
@@ -28,14 +29,42 @@ async def load(view: View) -> None:
 
 
 async def save(view: View, spec: Spec, said: InputOptions, dataset: InputOptions | None) -> None:
-    """Writes the job's record with these options. Only lists that differ from its own need a new file."""
-    writer, cluster, lists = view.writer, view.cluster, JobLists.of(spec, said, dataset)
-    folder = writer.record.lists if lists else None
-    if lists and not (folder and writer.lists[folder.path] == lists):
-        data = await cluster.host.threads.quick(lambda: label_files.pack(lists))
-        folder = await writer.save_file(label_files.LISTS, data)
-        writer.lists[folder.path] = lists
+    """Writes the job's record with these options."""
+    writer, own = view.writer, _own(view)
+    folder = await _saved(view, replace(JobLists.of(spec, said, dataset, own.uploads), listed=own.listed))
     if (folder, bare := label_files.bare_spec(spec)) != (writer.record.lists, writer.record.spec):
         await writer.write(
             lambda record: replace(record, spec=bare, said=label_files.bare(said), lists=folder)
         )
+
+
+async def inputs(view: View) -> Inputs | None:
+    """The whole list of the job's files, once it is fixed."""
+    return _whole(view, await view.cluster.registry.inputs(view.writer.record))
+
+
+async def fix_inputs(view: View, listed: Inputs) -> Inputs:
+    """The file comes first. If an earlier epoch's bare list lands meanwhile, it stands for this one."""
+    if label_files.bare_inputs(listed) is not listed:
+        folder = await _saved(view, replace(_own(view), listed=listed))
+        await view.writer.write(lambda record: replace(record, lists=folder))
+    return _whole(view, await view.cluster.registry.fix_inputs(view.writer.record, listed)) or listed
+
+
+def _whole(view: View, found: Inputs | None) -> Inputs | None:
+    return _own(view).listed if found and found.is_bare else found
+
+
+def _own(view: View) -> JobLists:
+    folder = view.writer.record.lists
+    return view.writer.lists[folder.path] if folder else JobLists()
+
+
+async def _saved(view: View, lists: JobLists) -> Folder | None:
+    """Only lists that differ from the job's own need a new file."""
+    if not lists or lists == _own(view):
+        return view.writer.record.lists if lists else None
+    data = await view.cluster.host.threads.quick(lambda: label_files.pack(lists))
+    folder = await view.writer.save_file(label_files.LISTS, data)
+    view.writer.lists[folder.path] = lists
+    return folder

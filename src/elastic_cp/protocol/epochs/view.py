@@ -38,6 +38,7 @@ from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.protocol.storage.last_copies import LastCopies
 from elastic_cp.protocol.storage.messages import ListFolders, ReplicaHolder
+from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.layout.grid import Sharding
 
 T = TypeVar("T")
@@ -232,7 +233,7 @@ class JobWriter:
 
     async def set_state(self, state: State, reason: str | None = None, quote: str | None = None) -> None:
         """`quote` is the whole reason, if that may quote the input."""
-        reason = reason and encodable(reason)
+        reason = reason and path_labels.bare_text(encodable(reason))
         async with self._writing:
             if not self._undecided and (self.record.state, self.record.reason) == (state, reason):
                 return

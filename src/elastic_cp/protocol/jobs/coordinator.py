@@ -51,6 +51,7 @@ from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.messages import Ready, Sealed
 from elastic_cp.protocol.train.steps import Diverged
 from elastic_cp.protocol.train.versions import Outdone
+from elastic_cp.tensor.input import path_labels
 
 MOST_INTERNAL_ERRORS = 3
 FRUITLESS_BACKOFF_S = 5.0
@@ -210,7 +211,11 @@ class Coordinator:
 
         def change(record: JobRecord) -> JobRecord:
             was_lost = record.term < cluster.term and not self._is_handed_over(record)
-            why = encodable(reason) if reason else (COORDINATOR_LOST if was_lost else None)
+            why = (
+                path_labels.bare_text(encodable(reason))
+                if reason
+                else (COORDINATOR_LOST if was_lost else None)
+            )
             record = replace(
                 record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term
             )

@@ -98,7 +98,7 @@ class Drains:
         self._inputs = {key: places for key, places in self._inputs.items() if key in reading}
         for key, record in reading.items():
             if key not in self._inputs and (inputs := await self._cluster.registry.inputs(record)):
-                self._inputs[key] = {machines: paths[-1] for machines, paths in inputs.by_holders().items()}
+                self._inputs[key] = {machines: own[-1].path for machines, own in inputs.by_holders().items()}
 
     def wants_mounts(self) -> set[tuple[str, ...]]:
         """The paths in shared folders of each job that came before the drain, and has yet to list them."""

@@ -81,8 +81,13 @@ class Migration:
         read = whole.layout.dataset if whole.layout else inputs and inputs.dataset
         said = whole.said and _without_tokens(whole.said)
         lists = JobLists.of(
-            replace(spec, options=_without_tokens(spec.options)), said, read.options if read else None
+            replace(spec, options=_without_tokens(spec.options)),
+            said,
+            read.options if read else None,
+            [own.file for own in old.uploads],
         )
+        if inputs and label_files.bare_inputs(inputs) is not inputs:
+            lists = replace(lists, listed=inputs)
 
         async def save(kind: str, content: JobLists | list[str]) -> Folder:
             # The nodes remove any other folder of a job that has ended, unless its record names it.
@@ -100,6 +105,7 @@ class Migration:
                 return record
             new = replace(label_files.bare_job(record), lists=of_lists, has_long_lists=False)
             new = _with_summaries(new, of_quotes) if of_quotes else new
+            new = label_files.with_bare_paths(new)
             return record if new == record else new
 
         self._cluster.learn(new := await registry.update_job(old.id, moved))

@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs import job_lists
 from elastic_cp.protocol.epochs.stragglers import twice_if_late
 from elastic_cp.protocol.epochs.view import Hindrance, Superseded, View, some
 from elastic_cp.protocol.listing import hung_reads, manifests
@@ -26,8 +27,8 @@ OUTSIDER_TIMEOUT_S = 30.0
 
 
 async def fixed_inputs(view: View) -> Inputs:
-    record, registry = view.writer.record, view.cluster.registry
-    if inputs := await registry.inputs(record):
+    record = view.writer.record
+    if inputs := await job_lists.inputs(view):
         if not inputs.sources:  # The job has been deleted.
             raise Superseded
         return inputs
@@ -43,7 +44,7 @@ async def fixed_inputs(view: View) -> Inputs:
 
 async def listed(view: View) -> tuple[list[Source], set[search.Manifest]]:
     hung_reads.note_reported(view)
-    if uploads := view.writer.record.uploads:  # Their client has checked the manifests.
+    if uploads := view.writer.whole_record.uploads:  # Their client has checked the manifests.
         return [Source(each.file, upload=each) for each in uploads], set()
     sources, claimed = await _list(view)
     return _as_submitted(view, sources), claimed
@@ -82,7 +83,7 @@ async def fix(
     without = {name for s in sources if not s.machines for name in view.blind.machines.get(s.name, ())}
     seen_on = tuple(sorted(view.live_machines - without))
     inputs = Inputs(tuple(sources), schema, seen_on, dataset, recognized)
-    return await view.cluster.registry.fix_inputs(record, inputs)
+    return await job_lists.fix_inputs(view, inputs)
 
 
 async def describe(view: View, sources: Sequence[Source]) -> list[tuple[InputFile, Schema]]:

@@ -25,6 +25,8 @@ async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts], *, doub
     nodes = {node.machine: node for node in view.members}
     usable = nodes.keys() - view.hung.keys() - view.blind.faults.keys()
 
+    held = {holders: [file.path for file in files] for holders, files in inputs.by_holders().items()}
+
     async def stamps(holders: frozenset[str], paths: list[str]) -> dict[str, Stamp | None]:
         request = m.ReadStamps(view.epoch, tuple(paths))
         answers = await every(view.call(nodes[name], request) for name in sorted(holders & usable)[:2])
@@ -32,10 +34,10 @@ async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts], *, doub
             return {}
         return dict(zip(paths, answers[0], strict=False))
 
-    found = await every(stamps(*each) for each in inputs.by_holders().items())
+    found = await every(stamps(*each) for each in held.items())
     now = {path: stamp for each in found for path, stamp in each.items()}
     paths = [source.name for source, _ in pieces_of(inputs)]
     by_piece = np.array([stamp_hashes(piece, now.get(path)) for piece, path in enumerate(paths)], np.uint64)
-    unjudged = {path for own in inputs.by_holders().values() for path in own} - now.keys()
+    unjudged = {path for own in held.values() for path in own} - now.keys()
     in_doubt = np.array([doubts and path in unjudged for path in paths])
     return any(each.touched()[in_doubt].any() or each.differ_in_change_times(by_piece) for each in earlier)
