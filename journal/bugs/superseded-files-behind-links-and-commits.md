@@ -18,4 +18,4 @@ in object storage. Refusing every such folder would have been simpler, but most 
 
 ## The refusal also met stored results
 
-Independent testing of the upgrade (model-run) saw `verify` refuse the input of a result that the release before had fitted from such a folder, although stored results keep their rules. A result of an edition before the fifth now has its input listed with the uncommitted parts, as its job read it. `tests/tensor/test_stored_commits.py` failed before.
+Independent testing of the upgrade (model-run) saw `verify` refuse the input of a result that the release before had fitted from such a folder, although stored results keep their rules. A result of an edition before the fifth now has its input listed with the uncommitted parts, as its job read it. That went again with the reader's editions: `verify` now refuses such a folder, and says that it reads by today's rules.

@@ -69,17 +69,19 @@ def test_verify_reads_with_the_options_of_the_command(cluster, tmp_path):
     run("verify", tmp_path / "out", path)
 
 
-def test_a_result_of_the_first_edition_is_verified_by_its_rules(cluster, tmp_path):
-    """They summed over partitions, passed over other files, and kept markers and spellings as labels."""
-    text = "card,stop,len\nNA,7.0,1\nA,7,2\n"
-    options = {"missing": [], "exact_labels": True, "count_rows": True}
-    fit(write(tmp_path / "in/day=1/a.csv", text), 1, tmp_path / "out", cluster=cluster, **options)
-    write(tmp_path / "in/more.zip", "x")
-    summary = json.loads((path := tmp_path / "out/result.json").read_text())
-    for name in (*options, "reader_edition"):
+def test_an_earlier_releases_result_is_verified_by_todays_rules_and_says_so(cluster, tmp_path):
+    """Its labels keep their spelling."""
+    options = {"exact_labels": True, "count_rows": True}
+    path = write(tmp_path / "in/a.csv", text := "card,stop\nB,7.0\nA,7\n")
+    fit(path, 1, tmp_path / "out", cluster=cluster, **options)
+    summary = json.loads((stored := tmp_path / "out/result.json").read_text())
+    for name in ("exact_labels", "reader_edition"):
         del summary["options"][name]
-    path.write_text(json.dumps(summary))
-    assert verify(tmp_path / "out", tmp_path / "in").agrees
+    stored.write_text(json.dumps(summary))
+    assert verify(tmp_path / "out", path).agrees
+    assert "today's rules" in verify(tmp_path / "out", write(path, text + "A,7.0\n")).disagreements[-1]
+    with pytest.raises(InputError, match=r"missing.*today's rules"):
+        verify(tmp_path / "out", write(path, text + "NA,7\n"))
 
 
 def test_dates_and_cards_are_left_out_and_the_list_is_not_kept(cluster, tmp_path):

@@ -6,8 +6,6 @@ from collections import Counter
 import pytest
 
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.input.inspection import inspect
-from elastic_cp.tensor.source import InputOptions
 
 from .reading_support import read, save, write
 from .test_counted_once import TWICE, look, taps
@@ -96,12 +94,6 @@ def test_a_listed_uuid_is_left_out_in_any_spelling(tmp_path, listed, stored):
     cards = [uuid.uuid5(uuid.NAMESPACE_OID, str(n % 20)) for n in range(200)]
     path = save(tmp_path / "a.parquet", {"card": list(map(UUIDS[stored], cards)), "stop": ["a", "b"] * 100})
     assert read(path, leave_out={"card": list(map(UUIDS[listed], cards[:3]))}).dropped == 30
-
-
-def test_an_earlier_editions_time_format_that_ends_like_a_zone_is_still_read(tmp_path):
-    path = write(tmp_path / "a.csv", "card,time\na,2025-03-10 08-05\nb,2025-03-10 09-05\n")
-    options = InputOptions(modes=("card", "time:hour"), time_format="%Y-%m-%d %H-05", reader_edition=4)
-    assert inspect([str(path)], options).rows == 2
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -120,11 +120,6 @@ def test_dates_that_stand_for_months_are_due_once_a_month(dates):
         read(own[::2], since="2024-01-01", until="2024-03-31")
 
 
-def test_an_earlier_releases_job_is_not_refused():
-    options = InputOptions(since=date_of(0), until=date_of(100), reader_edition=5)
-    assert len(checked_period(period(7), options).days) == 7
-
-
 @pytest.mark.parametrize(
     "closed", ["sun", "2024-01-02..", "2024-01-03..2024-01-02", "1900-01-01..2100-01-01"]
 )

@@ -172,18 +172,3 @@ def test_a_part_that_databricks_does_not_count_is_refused(tmp_path, stray, marks
         with pytest.raises(InputError, match=f"{stray}.*_committed_"):
             names(tmp_path / pattern)
     assert names(kept[0]) == kept[:1]
-
-
-def test_a_stored_job_takes_the_files_that_its_release_would(tmp_path):
-    for name in ("taps.csv", "line_changes.txt", "more.txt"):
-        table(tmp_path / name)
-
-    def taken(edition, pattern=""):
-        patterns = [str(tmp_path / pattern)]
-        paths = [file.path for file in list_files(patterns, None)]
-        return {os.path.basename(path) for path in paths if search.was_taken(edition, patterns, path)}
-
-    assert taken(1) == {"taps.csv"}
-    assert taken(2) == {"taps.csv", "more.txt"}
-    assert taken(3) == {"taps.csv", "more.txt", "line_changes.txt"}
-    assert taken(1, "*.txt") == taken(2, "*.txt") == {"more.txt", "line_changes.txt"}

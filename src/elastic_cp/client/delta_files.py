@@ -73,7 +73,7 @@ class _Files:
     def has_other_case(self, ask: Callable[[Callable[[], Any]], Any]) -> bool:
         def names_in(path: str) -> list[str]:
             with self._open(path) as stream:
-                return list(read_footer(stream, "us")[1].names)
+                return list(read_footer(stream)[1].names)
 
         pool = ThreadPoolExecutor(_FOOTERS_AT_ONCE)
         try:

@@ -93,8 +93,7 @@ class LocalInput:
                     builders[block].add(chunk)
 
         list(self._pool.map(scatter, self.pieces))
-        if self._options.reader_edition >= 7:
-            self._refuse_respelled_keys(Seen(numerals=frozenset(signs)))
+        self._refuse_respelled_keys(Seen(numerals=frozenset(signs)))
         pieces = range(self._piece_count)
         return Superseded.union(self._pool.map(lambda own: own.superseded().of_pieces(pieces), builders))
 

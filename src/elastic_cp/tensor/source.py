@@ -166,8 +166,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     keeps_times: bool = False
     """A column of timestamps is read as times, and not as labels, although no part of it is asked for."""
     reader_edition: int = 1
-    """A job or a result is always read again by the rules that it was made under. Those without this field
-    are of edition 1, and CHANGELOG.md lists what later editions read differently."""
+    """The edition that made a job or a result. There is one reader: this only tells how the stored labels are
+    spelled, and what the stored outages mean."""
     dataset_edition: int | None = None
     """That of a dataset's first add, by which its labels and keys are spelled for good."""
     decodes_natively: ClassVar[bool] = True
@@ -209,17 +209,13 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
         return self.dataset_edition or self.reader_edition
 
     @property
-    def first_edition(self) -> bool:
-        return self.reader_edition == 1
-
-    @property
     def date_order_is_stated(self) -> bool:
         """Only then does it hold for dates with points."""
-        return self.date_order is not None and not self.found_date_order and self.reader_edition >= 5
+        return self.date_order is not None and not self.found_date_order
 
     @property
     def labels_as_written(self) -> bool:
-        return self.exact_labels or self.first_edition
+        return self.exact_labels or self.spelling_edition == 1
 
     @property
     def trims_zero_bytes(self) -> bool:
@@ -277,8 +273,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def markers(self) -> tuple[str, ...]:
         """The texts that stand for a missing cell."""
-        usual = () if self.first_edition else MISSING + FORMULA_ERRORS * (self.reader_edition >= 4)
-        return usual if self.missing is None else self.missing
+        return MISSING + FORMULA_ERRORS if self.missing is None else self.missing
 
 
 class InputFile(msgspec.Struct, frozen=True, kw_only=True):
@@ -392,7 +387,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     doubt: str | None = None
     """Why one file's defaults are probably not what the user means. `merge_schemas` refuses with it."""
     flaw: str | None = None
-    """Why the file would be misread. Readers before the sixth edition took such files."""
+    """Why the file would be misread."""
     may_be_price: bool = False
     """The doubt about the value, which a result does not settle: one that had this column would name it."""
     only_line: tuple[str, ...] = ()

@@ -25,7 +25,6 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
-from elastic_cp.client.verify.entries import files_of
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.margins import Margin
@@ -153,7 +152,7 @@ def _is_of_delta(result: ResultFolder) -> bool:
 def _own_files(result: ResultFolder, paths: list[str]) -> list[InputFile]:
     """Those at `paths`, if they are the very files that the result was fitted to."""
     try:
-        files = files_of(result, paths)
+        files = local_files(paths)
     except (ElasticError, OSError):
         return []
     # A Delta table gives its rows in another order each time, so its copies are known by their version.
@@ -183,7 +182,7 @@ def _own_rows(
             options = replace(options, since=options.since or since, until=options.until or until)
         if dataset_in(paths):
             options = summary.dated_as_fitted(options)
-        elif not (files := files_of(result, paths) if summary.dataset else _own_files(result, paths)):
+        elif not (files := local_files(paths) if summary.dataset else _own_files(result, paths)):
             raise _NotHere
         elif cluster is None:
             return sum_here(files, options, result.modes, asked, is_refit=True)

@@ -17,8 +17,10 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.client.verify import by_ranges
-from elastic_cp.client.verify.entries import Input, OnStep, UnknownLabel, files_of, require_whole
-from elastic_cp.client.verify.verification import Verification, recompute
+from elastic_cp.client.verify.entries import Input, OnStep, UnknownLabel, require_whole
+from elastic_cp.client.verify.verification import Verification, reader_note, recompute
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.source import InputOptions
 
 if TYPE_CHECKING:
@@ -75,9 +77,13 @@ def verify(
                 return nodes.read_dataset(name, options, summary.loss_name, of_dataset)
     data = given_cells(data) if summary.only_given else data
     with as_paths(counted_as(folder, data)) as paths, resources.thread_pool() as pool:
-        source = Input(folder, files_of(folder, paths), pool)
-        source.settle((), memory_bytes, tell)
-        found = recompute(folder, source, len(source.superseded), memory_bytes, tell)
+        try:
+            source = Input(folder, local_files(paths), pool)
+            source.settle((), memory_bytes, tell)
+            found = recompute(folder, source, len(source.superseded), memory_bytes, tell)
+        except (InputError, UnknownLabel) as error:
+            error.args = ("; ".join([str(error), *reader_note(summary)]),)
+            raise
     if summary.dataset and not found.agrees:
         why = (
             f"it is of dataset {summary.dataset.name}, whose adds, drops and erasures may have left rows out"

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from elastic_cp import objects, resources
+from elastic_cp import resources
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.lookup import ABSENT, RowLookup
@@ -30,8 +30,6 @@ from elastic_cp.tensor.arrays import as_arrow, is_text
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.input.batch_reader import Piece, pieces_of, read_schemas, read_whole
 from elastic_cp.tensor.input.columns.choice import NoColumnToFilter
-from elastic_cp.tensor.input.files import local_files
-from elastic_cp.tensor.input.search import was_taken
 from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Mode, Schema
 
 _SHARE_OF_MEMORY = 0.25
@@ -164,13 +162,6 @@ def numbers_in_job(summary: Summary, files: Sequence[InputFile]) -> dict[str, in
 
 def budget(memory_bytes: int | None) -> int:
     return memory_bytes or int(resources.memory_bytes() * _SHARE_OF_MEMORY)
-
-
-def files_of(result: ResultFolder, paths: Sequence[str]) -> list[InputFile]:
-    """Listed as the result's job listed them."""
-    edition = msgspec.convert(result.summary.options, InputOptions).reader_edition
-    files, patterns = local_files(paths, edition=edition), list(map(objects.absolute, paths))
-    return [file for file in files if was_taken(edition, patterns, file.path)] or files
 
 
 def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:

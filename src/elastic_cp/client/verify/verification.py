@@ -13,6 +13,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.recompute import Recomputation, SecondSum
+from elastic_cp.tensor.source import READER_EDITION
 
 TOLERANCE = 1e-6
 FIT_TOLERANCE = 1e-5
@@ -165,13 +166,20 @@ def judge(
         disagreements.append(f"a fit of {max(fit, summary.fit):.6g} is no share of deviance: {cause}")
     return Verification(
         agrees=not disagreements,
-        disagreements=disagreements,
+        disagreements=disagreements and [*disagreements, *reader_note(summary)],
         loss=loss,
         relative_error=abs(summary.loss - loss) / scale,
         null_loss=null,
         fit=None if null is None or saturated is None else fit,
         nnz=nnz,
     )
+
+
+def reader_note(summary: Summary) -> list[str]:
+    """The note that follows any complaint about the input of an earlier release's result."""
+    if summary.reading().reader_edition >= READER_EDITION:
+        return []
+    return ["an earlier release made this result, and its input was read again by today's rules"]
 
 
 def _doubt_of(fit: float, baseline: Baseline, other: SecondSum) -> str | None:

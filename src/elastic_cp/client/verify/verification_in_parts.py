@@ -27,7 +27,6 @@ from elastic_cp.client.verify.entries import (
     OnStep,
     UnknownLabel,
     comparable,
-    files_of,
     numbers_in_job,
     unknown_label,
 )
@@ -40,6 +39,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.scoring.anchors import Anchors
 from elastic_cp.model.scoring.recompute import EntrySums
+from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.source import InputFile, Mode
 
 _SHARE_THE_KEYS = (
@@ -52,7 +52,7 @@ def save_keys(result: ResultFolder | Location, data: Any, out: Location) -> None
     result = result if isinstance(result, ResultFolder) else ResultFolder(result)
     _require_key(result)
     with as_paths(data) as paths, resources.thread_pool() as pool:
-        files = files_of(result, paths)
+        files = local_files(paths)
         numbers = _numbers_of_all(result.summary, files)
         batches = _keys_of(Input(result, files, pool, apart=True)) if any(file.rows for file in files) else ()
         has_order = bool(result.summary.reading().order_column)
@@ -78,7 +78,7 @@ def save_part(
     check_replaceable(Path(out))
     others = _key_files(result, keys)
     with as_paths(data) as paths, resources.thread_pool() as pool:
-        files = files_of(result, paths)
+        files = local_files(paths)
         fingerprints = msgspec.convert(files, list[Fingerprint], from_attributes=True)
         job, version = result.summary.identity
         part = Part(job=job, version=version, files=fingerprints, model=digest_of(result))

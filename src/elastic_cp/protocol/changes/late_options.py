@@ -44,7 +44,8 @@ async def refuse(view: View, dataset: DatasetRecord) -> None:
 
 async def refuse_of_fit(view: View, inputs: Inputs) -> None:
     """Only the command's own words count, and only the weeks that it reads."""
-    if inputs.dataset and view.spec.assigns is None and (said := as_said(view)).reader_edition >= 7:
+    if inputs.dataset and view.spec.assigns is None:
+        said = as_said(view)
         own = {
             field: getattr(said, field) for field in ("missing", "thousands") if field not in said.borrowed
         }

@@ -47,7 +47,7 @@ async def listed(view: View) -> tuple[list[Source], set[search.Manifest]]:
     if uploads := view.writer.whole_record.uploads:  # Their client has checked the manifests.
         return [Source(each.file, upload=each) for each in uploads], set()
     sources, claimed = await _list(view)
-    return _as_submitted(view, sources), claimed
+    return sources, claimed
 
 
 async def described(
@@ -101,13 +101,6 @@ async def describe(view: View, sources: Sequence[Source]) -> list[tuple[InputFil
         if schema is not None
     ]
     return sorted(found, key=lambda pair: pair[0].path)
-
-
-def _as_submitted(view: View, sources: list[Source]) -> list[Source]:
-    """A job of an earlier release keeps its choice of files. An assignment only borrows its edition."""
-    spec = view.spec
-    kept = [each for each in sources if search.was_taken(spec.options.reader_edition, spec.inputs, each.name)]
-    return kept if kept and not spec.assigns else sources
 
 
 async def _list(view: View) -> tuple[list[Source], set[search.Manifest]]:

@@ -56,8 +56,7 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
     if options.unknown is None:
         return await _with_open_parts(view, tensor, plain)
     folding = await compute(lambda: Folding(tensor.schema, options, tensor.days, tensor.day_shares))
-    if options.reader_edition >= 7:
-        folding.require_one_time()
+    folding.require_one_time()
     if options.dated_by and folding.is_timed and folding.modes:
         require_placed(tensor.schema, seen, options.dated_by, are_whole_days=folding.lists_whole_days)
     notes = [f"--unknown: {note}" for note in folding.rows.notes]

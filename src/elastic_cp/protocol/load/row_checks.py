@@ -52,13 +52,12 @@ async def refuse_repeats(
     view: View, inputs: Inputs, equals: Equals, unsent: Unsent | None = None, *, no_key: bool = False
 ) -> None:
     """With `unsent`, of all the files, a key in two spellings is refused too."""
-    if unsent and view.spec.options.reader_edition >= 5:
+    if unsent:
         await refuse_respelled_keys(view, inputs, unsent.seen)
     equals = replace(equals, dropped=unsent.dropped) if unsent else equals
     sources, schema, options = shuffle_steps.in_order(inputs), inputs.schema, view.spec.options
     files = [source.file for source in sources]
-    # A job is asked only what the release that accepted it would have asked.
-    orders = verdict.orders(files, equals, schema, options) if options.reader_edition >= 5 else []
+    orders = verdict.orders(files, equals, schema, options)
     while orders:
         found = await _sampled(view, sources, orders, schema)
         orders = await view.cluster.host.threads.compute(

@@ -90,7 +90,7 @@ def without_last_nights(days: DayHours) -> DayHours:
 
 def missing_days(days: DayHours, options: InputOptions) -> list[int]:
     """Those that the input is refused for. Where dates stand for months, only one in each month is due."""
-    if not (options.since and options.until) or options.reader_edition < 6:
+    if not (options.since and options.until):
         return []
     absent = absent_days(without_last_nights(days), options, day_of(options.since), day_of(options.until))
     if are_months(day for day, _ in days):
@@ -101,7 +101,7 @@ def missing_days(days: DayHours, options: InputOptions) -> list[int]:
 
 def nearly_empty_days(days: DayHours, options: InputOptions, seen: Seen) -> tuple[dict[int, int], int]:
     """Each with its rows, and the usual day's. A date that a filter leaves out as such is not judged."""
-    if not (options.since and options.until) or options.reader_edition < 6:
+    if not (options.since and options.until):
         return {}, 0
     rows = Counter({day: own.rows for day, own in days})
     for mark, count in seen.counts.incomplete.items():

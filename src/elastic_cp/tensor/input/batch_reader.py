@@ -67,7 +67,7 @@ def read_whole(piece: Piece, schema: Schema, options: InputOptions, first_bad: F
 def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     """What one file says of the tensor, or None if it has no rows. Pass the results to `merge_schemas`."""
     with unchanged(file):
-        table = _with_partitions(open_table(file.path, options), file, options)
+        table = _with_partitions(open_table(file.path, options), file)
         schema = choose_schema(table, options)
         return _with_others(schema, table, options) if schema and schema.modes else schema
 
@@ -76,7 +76,7 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
     """What a run of small files says, or None if each must be asked."""
     with suppress(InputError):
         joined, lines = small_files.joined(files, options)
-        table = _with_partitions(joined, files[0], options)
+        table = _with_partitions(joined, files[0])
         schema = choose_schema(table, options)
         cells = _first_cells(table)
         is_whole = all(len(own) == sum(lines) for own in cells.values())
@@ -129,7 +129,7 @@ def read_piece(
     if not 0 <= piece < file.pieces:
         raise ValueError(f"{file.path} has no piece {piece}")
     with unchanged(file):
-        table = _with_partitions(open_table(file.path, options), file, options)
+        table = _with_partitions(open_table(file.path, options), file)
         if table.rows:
             yield from batches(table, piece, schema, options, first_bad, also)
 
@@ -140,7 +140,7 @@ def read_joined(
     """The rows of a run of small files, or None if each must be read by itself."""
     try:
         joined, lines = small_files.joined(files, options)
-        table = _with_partitions(joined, files[0], options)
+        table = _with_partitions(joined, files[0])
         found = list(batches(table, 0, schema, options, first_bad))
     except InputError:
         return None
@@ -191,7 +191,5 @@ def _needs_each_file(mode: Mode) -> bool:
     return bool(lost_zeros or evidence.counts_rows or len(set(meanings)) < len(meanings))
 
 
-def _with_partitions(table: Table, file: InputFile, options: InputOptions) -> Table:
-    return (
-        PartitionedTable(table, file.partitions) if file.partitions and not options.first_edition else table
-    )
+def _with_partitions(table: Table, file: InputFile) -> Table:
+    return PartitionedTable(table, file.partitions) if file.partitions else table

@@ -21,7 +21,7 @@ from elastic_cp.tensor.input.formats import extent
 from elastic_cp.tensor.input.formats.lines import BLOCK_BYTES, open_bytes, open_stored
 from elastic_cp.tensor.input.formats.partitioned import partitions_in
 from elastic_cp.tensor.input.search import Manifest, Search, common_root, unmatched
-from elastic_cp.tensor.source import READER_EDITION, InputFile, InputOptions
+from elastic_cp.tensor.source import InputFile, InputOptions
 
 A = TypeVar("A")
 B = TypeVar("B")
@@ -47,7 +47,6 @@ def list_files(
     allowed: Sequence[str] | None,
     on_step: Callable[[str], None] = _ignore,
     *,
-    edition: int = READER_EDITION,
     on_folder: Callable[[str], None] = _ignore,
     on_manifest: Callable[[Manifest], object] | None = None,
 ) -> list[InputFile]:
@@ -56,7 +55,7 @@ def list_files(
     `on_step` is told which pattern or file is waited for next.
     """
     _, found = list_share(
-        patterns, allowed, on_step, slice(None), edition=edition, on_folder=on_folder, on_manifest=on_manifest
+        patterns, allowed, on_step, slice(None), on_folder=on_folder, on_manifest=on_manifest
     )
     return found
 
@@ -67,16 +66,14 @@ def list_share(
     on_step: Callable[[str], None],
     share: slice,
     *,
-    edition: int = READER_EDITION,
     on_folder: Callable[[str], None] = _ignore,
     on_manifest: Callable[[Manifest], object] | None = None,
 ) -> tuple[int, list[InputFile]]:
     """A hash of the names and stamps of all the files, and some of those files."""
     patterns = list(map(objects.absolute, patterns))
-    search = Search(allowed, edition=edition, on_folder=on_folder, on_manifest=on_manifest)
+    search = Search(allowed, on_folder=on_folder, on_manifest=on_manifest)
     paths, listed = _paths(patterns, search, on_step), []
-    if edition > 1:
-        lakes.refuse_by_names(paths)
+    lakes.refuse_by_names(paths)
     describe = partial(_describe, root=common_root(patterns), check=allowed_checker(allowed))
     described = _in_threads_if_slow(describe, paths[share])
     with closing(described):
@@ -118,9 +115,9 @@ def _in_threads_if_slow(read: Callable[[A], B], files: Sequence[A]) -> Generator
             return
 
 
-def local_files(patterns: Sequence[str], *, edition: int = READER_EDITION) -> list[InputFile]:
+def local_files(patterns: Sequence[str]) -> list[InputFile]:
     """For a client: every pattern must name at least one file on this machine."""
-    files = list_files(patterns, None, edition=edition)
+    files = list_files(patterns, None)
     _check_matched(patterns, {file.path for file in files})
     return files
 

@@ -24,8 +24,7 @@ from elastic_cp.tensor.input.access import (
     is_within,
     readable,
 )
-from elastic_cp.tensor.input.formats import PLAIN_TEXT, TABLE_SUFFIXES, suffix_of
-from elastic_cp.tensor.source import READER_EDITION
+from elastic_cp.tensor.input.formats import TABLE_SUFFIXES, suffix_of
 
 MANIFEST = "_manifest.json"
 Manifest = tuple[str, bytes]
@@ -38,16 +37,11 @@ _NOT_DATA = re.compile(
     r"|.*\.(md|rst|pdf|docx?|html?|png|jpe?g|svg|py|ipynb|r|sql|sh|log|ya?ml|toml|ini|cfg|crc|md5|sha\d+)"
 )
 """Notes, scripts and checksums. Any other file in a folder is read or refused."""
-_NOT_DATA_IN_SECOND_EDITION = re.compile(
-    r"(?i).*[-_.]((read_?me|licen[cs]e|notes?|notice|changelog|changes|(md5|sha\d+)sums|checksums)(\.txt)?"
-    r"|manifest)"
-)
 
 
 class Search:
     """One listing. `allowed` holds the folders that may be read.
 
-    It refuses only what readers of that `edition` did.
     `on_folder` is told each folder in which it looks for files, by the name that led there.
     `on_manifest` is given each manifest that may speak of those files.
     """
@@ -56,11 +50,10 @@ class Search:
         self,
         allowed: Sequence[str] | None,
         *,
-        edition: int = READER_EDITION,
         on_folder: Callable[[str], object] = str,
         on_manifest: Callable[[Manifest], object] | None = None,
     ) -> None:
-        self._allowed, self._edition = allowed, edition
+        self._allowed = allowed
         self._plain_folders: set[str] = set()
         self._real = cache(os.path.realpath)
         self._on_folder, self._on_manifest = on_folder, on_manifest
@@ -74,12 +67,9 @@ class Search:
             return
         linked = []
         for path in self._expand(pattern):
-            if self._edition > 1:
-                if (real := self._refuse_superseded(path)) != path:
-                    linked.append(real)
-                yield path
-            elif _was_data(1, pattern, path):
-                yield path
+            if (real := self._refuse_superseded(path)) != path:
+                linked.append(real)
+            yield path
         lakes.refuse_by_names(linked)
 
     def objects_of(self, pattern: str) -> dict[str, int]:
@@ -120,7 +110,7 @@ class Search:
                 self._take_manifest(folder, lambda _: True)
         self._take_manifests_above(root, _is_object, is_file=root in found)
         commits = lakes.Commits(beside, _content)
-        for url in found if self._edition >= 5 else ():
+        for url in found:
             commits.check(url)
         return found
 
@@ -217,8 +207,7 @@ class Search:
             check_allowed(path, self._allowed)
         self._refuse_lakes(folder)
         self._refuse_lakes(os.path.dirname(real))
-        if self._edition >= 5:
-            self._commits.check(real)
+        self._commits.check(real)
         return real
 
     def _refuse_lakes(self, folder: str) -> None:
@@ -248,11 +237,6 @@ def may_lead_into(pattern: str, folder: str) -> bool:
     parts = pattern.split(os.sep)[: len(folder.split(os.sep))]
     parts = parts[: parts.index("**") + 1] if "**" in parts else parts
     return matches(os.sep.join(parts), os.path.join(folder, "any.parquet"))
-
-
-def was_taken(edition: int, patterns: Sequence[str], path: str) -> bool:
-    """Whether readers of that edition would have listed a file that today's do."""
-    return edition > 2 or any(matches(each, path) and _was_data(edition, each, path) for each in patterns)
 
 
 def unmatched(patterns: Iterable[str], paths: Collection[str]) -> list[str]:
@@ -350,15 +334,6 @@ def _is_data(path: str, pattern: str) -> bool:
     if suffix in TABLE_SUFFIXES or (suffix and suffix == suffix_of(pattern)):
         return True
     return not _NOT_DATA.fullmatch(os.path.basename(path))
-
-
-def _was_data(edition: int, pattern: str, path: str) -> bool:
-    suffix = suffix_of(path)
-    if suffix in TABLE_SUFFIXES or suffix == suffix_of(pattern) in PLAIN_TEXT:
-        return True
-    return edition > 1 and (
-        pattern == path or not _NOT_DATA_IN_SECOND_EDITION.fullmatch(os.path.basename(path))
-    )
 
 
 def _is_reached(pattern: str, path: str) -> bool:

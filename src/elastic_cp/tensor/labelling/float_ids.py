@@ -9,8 +9,6 @@ import re
 from collections.abc import Sequence
 from decimal import Decimal
 
-WITH_EXPONENT = r"^-?[0-9]([.,][0-9]+)?[eE]\+[0-9][0-9]$"
-"""As C writes it. Readers before the fifth edition knew no other."""
 ANY_EXPONENT = r"^-?[0-9](([.,][0-9]+)?[eE]\+[0-9][0-9]?|\.[0-9]+[eE]([7-9]|[1-3][0-9]))$"
 LONG_WITH_ZEROS = r"^-?[0-9]{16,}[.,]0+$"
 SPOILT = f"{ANY_EXPONENT}|{LONG_WITH_ZEROS}"
@@ -67,11 +65,3 @@ def are_rounded(words: Sequence[str]) -> bool:
     numbers = [int(re.split("[.,]", word)[0]) for word in words]
     long = [number for number in numbers if _LARGEST_EXACT < abs(number) < 10**40]
     return bool(long) and all(float(number) == number for number in long)
-
-
-def in_full_before_fifth_edition(word: str) -> str:
-    number = Decimal(word.replace(",", "."))
-    digits = number.adjusted() + 1
-    all_shown = len(re.sub(r"\D", "", word[:-4])) >= digits and abs(number) <= _LARGEST_EXACT
-    exact = digits <= _DIGITS_SHOWN_IN_FULL or all_shown
-    return str(int(number)) if exact and number == int(number) else word

@@ -50,8 +50,6 @@ class _Options(Protocol):
     @property
     def strip_zeros(self) -> bool: ...
     @property
-    def reader_edition(self) -> int: ...
-    @property
     def spelling_edition(self) -> int: ...
 
 
@@ -72,7 +70,7 @@ def canonical(texts: pa.Array, column: _Column, options: _Options) -> pa.Array:
         return _only(plain, "^-?[0-9]{1,19}$")
     if not options.labels_as_written:
         texts = without_odd_zeros(tidied(texts)) if options.spelling_edition >= 7 else tidied(texts)
-        texts = with_whole_numbers(texts, wary=options.reader_edition >= 5)
+        texts = with_whole_numbers(texts)
     return without_idle_zeros(texts) if options.strip_zeros else texts
 
 

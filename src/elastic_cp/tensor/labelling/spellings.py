@@ -74,10 +74,10 @@ def tidied(column: pa.Array, *, padded: bool = True, trims_zeros: bool = True) -
     return trimmed(column) if words is column else _by_word(column, trimmed)
 
 
-def with_whole_numbers(column: pa.Array, *, wary: bool = True, longest_elsewhere: int = 0) -> pa.Array:
+def with_whole_numbers(column: pa.Array, *, longest_elsewhere: int = 0) -> pa.Array:
     """`7.0` and `7e+00` become `7`: ids are written so once they have been through floating point.
 
-    Those that may have lost digits stay as they are. Readers before the fifth edition were not `wary`.
+    Those that may have lost digits stay as they are.
     `longest_elsewhere` is the `longest_plain` of other cells by the same writer.
     """
 
@@ -92,13 +92,7 @@ def with_whole_numbers(column: pa.Array, *, wary: bool = True, longest_elsewhere
         longest = max(longest_plain(words), longest_elsewhere)
         return pc.replace_with_mask(words, found, text_array(float_ids.in_full(short, longest)))
 
-    def respell_trustingly(words: pa.Array) -> pa.Array:
-        words = pc.replace_substring_regex(words, _WITH_ZEROS, r"\1")
-        found = pc.match_substring_regex(words, float_ids.WITH_EXPONENT)
-        exact = list(map(float_ids.in_full_before_fifth_edition, words.filter(found).to_pylist()))
-        return pc.replace_with_mask(words, found, text_array(exact)) if exact else words
-
-    return _by_word(column, respell if wary else respell_trustingly) if may_hold_floats(column) else column
+    return _by_word(column, respell) if may_hold_floats(column) else column
 
 
 def longest_plain(words: pa.Array) -> int:

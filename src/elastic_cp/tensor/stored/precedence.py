@@ -5,7 +5,7 @@ Rules:
 - Otherwise a command's word comes first, then the dataset's, and last a result's. `unknown/list_union.py`
   applies that to each outage.
 - A result notes which options it only borrowed from its dataset. Another dataset may lack them.
-- A command is read by its own edition of the readers, but labels and keys are spelled as in the first add.
+- Labels and keys are spelled as in the first add.
 - Consent holds for the command that gives it. Neither a later add nor a warm start has it.
 - A job has only the filters that it must apply itself. Its result records all that it was given, and apart
   from them all of the dataset's. Those hold for later files, but for no dataset, since each has its own.
@@ -155,8 +155,7 @@ def refuse_other_reading(name: str, given: InputOptions, stored: InputOptions, c
         idle.add("columns")
     if given.unknown and not given.unknown.is_handed_on:
         idle.update(given.unknown.written_by)
-    if given.reader_edition >= 7:
-        _refuse_differences(name, given, stored, {*_OF_THE_CELLS} - idle)
+    _refuse_differences(name, given, stored, {*_OF_THE_CELLS} - idle)
 
 
 def _may_be_the_header(names: Sequence[str], columns: Schema) -> bool:

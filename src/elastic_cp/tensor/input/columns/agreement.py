@@ -39,7 +39,7 @@ def merge_schemas(
         )
     first_file, first = found[0]
     for file, schema in found:
-        if schema.flaw and not is_refit and (fitted is not None or options.reader_edition >= 6):
+        if schema.flaw and not is_refit:
             raise InputError(f"{file.path}: {schema.flaw}")
         if schema.doubt and fitted is None:
             raise InputError(schema.doubt)
@@ -87,7 +87,7 @@ def merge_schemas(
     moved = {mode.sources for mode in (*modes, *filters) if mode.has_service_days}
     if options.day_starts_s and not moved and not is_refit:
         raise InputError("--day-starts needs a mode or a --where that is a part of a timestamp")
-    if options.reader_edition >= 7 and not is_refit:
+    if not is_refit:
         _refuse_two_calendars([*(() if options.keeps_times else modes), *filters], moved)
 
     def on_one_calendar(own: list[Mode]) -> tuple[Mode, ...]:
@@ -288,7 +288,7 @@ def _merge_mode(views: _Views, options: InputOptions) -> Mode:
     agreed("first index and size", [(file, mode.declared) for file, mode in views])
     agreed("order of day and month", [(file, mode.date_order) for file, mode in views])
     typed = None if any(_evidence(mode).has_clock for mode in modes) else next(filter(_is_typed, modes), None)
-    if options.reader_edition >= 5 and typed and not typed.as_hex:
+    if typed and not typed.as_hex:
         modes = [replace(typed, date_order=mode.date_order) for mode in modes]
     declared = next((mode.declared for mode in modes if mode.declared), None)
     types = {mode.label_type for mode in modes}

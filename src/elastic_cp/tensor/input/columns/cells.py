@@ -18,7 +18,6 @@ from elastic_cp.tensor.labelling.float_ids import (
     DIGITS_OF_SPREADSHEETS,
     ROUNDED,
     SPOILT,
-    WITH_EXPONENT,
 )
 from elastic_cp.tensor.labelling.forms import as_hex_digits, as_truths
 from elastic_cp.tensor.labelling.labels import recoded, used_codes
@@ -72,7 +71,7 @@ def refuse(column: pa.Array, bad: np.ndarray, complaint: str) -> None:
 
 def missing_cells(column: pa.Array, options: InputOptions, *, nan_is_empty: bool) -> np.ndarray | None:
     """As `empty_cells`. A marker that was given, such as -1, counts in any type that spells it so."""
-    if not options.missing or options.reader_edition < 5:
+    if not options.missing:
         return empty_cells(column, options.markers, nan_is_empty=nan_is_empty)
     given, kind = text_array(options.missing), words_of(column).type
     in_full = [] if options.exact_labels and is_text(kind) else _in_full(options.missing)
@@ -151,7 +150,7 @@ def integer_labels(column: pa.Array) -> pa.Array:
 
 def stored_integers(texts: pa.Array, options: InputOptions) -> pa.Array:
     """Text of a column that a dataset keeps as integers. As text, `007` and `7` would be two labels."""
-    texts = decoded(texts if options.labels_as_written else one_spelling(texts, wary=True))
+    texts = decoded(texts if options.labels_as_written else one_spelling(texts))
     texts = without_idle_zeros(texts) if options.strip_zeros else texts
     complaint = (
         "is not a plain integer, as all labels of this column must be in the dataset; "
@@ -223,19 +222,18 @@ def refuse_cut_ids(texts: pa.Array) -> None:
             raise bad_cell(texts, 0, ROUNDED)
 
 
-def one_spelling(written: pa.Array, *, wary: bool, elsewhere: Iterable[pa.Array] = ()) -> pa.Array:
+def one_spelling(written: pa.Array, elsewhere: Iterable[pa.Array] = ()) -> pa.Array:
     """Undoes what floating point did to ids, and refuses those that it has spoilt.
 
     The file's cells `elsewhere` are read only in doubt. A long id in full shows that it was not rounded.
     """
-    if not may_hold_floats(texts := with_whole_numbers(written, wary=wary)):
+    if not may_hold_floats(texts := with_whole_numbers(written)):
         return texts
-    spoilt = SPOILT if wary else WITH_EXPONENT
-    lengths = (longest_plain(cells) for cells in elsewhere if wary and is_text(cells.type))
+    lengths = (longest_plain(cells) for cells in elsewhere if is_text(cells.type))
     longest = DIGITS_OF_C
-    while pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), spoilt)).as_py():
+    while pc.any(pc.match_substring_regex(pc.unique(words_of(texts)), SPOILT)).as_py():
         if not (longest := next((length for length in lengths if length > longest), 0)):
-            refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, spoilt)), ROUNDED)
+            refuse(texts := decoded(texts), as_numpy(pc.match_substring_regex(texts, SPOILT)), ROUNDED)
             break
         texts = with_whole_numbers(written, longest_elsewhere=longest)
     if pair := same_number(fractions_in(texts)):

@@ -56,7 +56,7 @@ class _Asked(NamedTuple):
 def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     check_time_options(options)
     if not table.rows:
-        line = tuple(table.stored.untyped) if options.reader_edition >= 5 else ()
+        line = tuple(table.stored.untyped)
         return Schema(modes=(), value=None, only_line=line) if line else None
     asked = [_split_mode(table, _with_part(table, text, options)) for text in options.modes or ()]
     named = [table.find(name) for each in asked for name in (each.column, each.clock_column) if name]
@@ -82,9 +82,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         named = [name for name in named if not is_unnamed(name) or len(samples.filled(sample[name], options))]
         asked = list(map(_Asked, named))
 
-    may_be_price = bool(
-        value and unsure_value and not options.first_edition and doubts.may_be_price(value, sample)
-    )
+    may_be_price = bool(value and unsure_value and doubts.may_be_price(value, sample))
 
     def all_doubts() -> Iterator[str]:
         yield from doubts.of_header(table, sample, options)
@@ -93,7 +91,7 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         if not (value or options.count_rows):
             if not options.modes:
                 yield from counts.among_modes(table, named, sample, options)
-            elif options.reader_edition >= 6:
+            else:
                 yield from counts.among_unfitted(table, [*named, *key], sample, options)
         if value and may_be_price:
             yield doubts.of_price(value)
@@ -177,7 +175,7 @@ def _modes(
             evidence = replace(
                 mode.evidence or Evidence(),
                 unrepeated=samples.unrepeated(table, own, sample[own]),
-                counts_rows=options.reader_edition >= 5 and samples.counts_rows(cells, table.stored.files),
+                counts_rows=samples.counts_rows(cells, table.stored.files),
             )
             mode = replace(mode, evidence=evidence)
         modes.append(mode)
@@ -191,8 +189,8 @@ def _mode(
 ) -> Mode:
     (column, part, clock), own = asked, table.find(asked.column)
     cells, are_all = samples.filled(sample[own], options), len(sample[own]) >= table.rows
-    wary, is_untyped = options.reader_edition >= 5, part is None and own in table.untyped
-    evidence = Evidence(blank=not len(cells) and are_all, has_clock=wary and is_untyped and has_clock(cells))
+    is_untyped = part is None and own in table.untyped
+    evidence = Evidence(blank=not len(cells) and are_all, has_clock=is_untyped and has_clock(cells))
     seems_dates = is_untyped and not evidence.has_clock and holds_dates(cells)
     if whole_days := seems_dates or (part is None and pa.types.is_date(cells.type)):
         part = "date"
@@ -211,9 +209,7 @@ def _mode(
             spread = (samples.filled(each, options) for each in samples.spread_rows(table, own))
             is_timed = (has_times_of_day(each, mode.date_order, options) for each in chain([cells], spread))
             mode = replace(mode, has_service_days=bool(clock) or part in CLOCK_PARTS or any(is_timed))
-    mode = _with_size(
-        table, replace(mode, first_index=table.first_index, whole_days=wary and whole_days), size
-    )
+    mode = _with_size(table, replace(mode, first_index=table.first_index, whole_days=whole_days), size)
     if part is None and mode.declared is None and not options.labels_as_written:
         evidence = _with_spellings(evidence, cells, options, are_all=are_all)
         evidence = replace(evidence, keeps_zeros_apart=samples.keeps_zeros_apart(table, own, cells))
@@ -242,7 +238,7 @@ def _key_mode(table: Table, name: str, sample: dict[str, pa.Array], options: Inp
         mode = _time_mode(table, name, own, "date", cells, options)
         return replace(mode, kind="integer", label_type="int64", time_part=INSTANT)
     # The files of an earlier release's dataset may spell hours both ways. An add follows the stored keys.
-    pads = options.spelling_edition < 7 <= options.reader_edition and holds_clocks(cells, options)
+    pads = options.spelling_edition < 7 and holds_clocks(cells, options)
     return replace(_mode(table, _Asked(name), name, sample, options, 0), declared=None, pads_hours=pads)
 
 
@@ -276,9 +272,8 @@ def _with_constancy(table: Table, mode: Mode, sample: dict[str, pa.Array]) -> Mo
 
 
 def _with_spellings(evidence: Evidence, cells: pa.Array, options: InputOptions, *, are_all: bool) -> Evidence:
-    if options.reader_edition >= 5:
-        cells = samples.spelled(cells)
-        evidence = replace(evidence, meanings=meanings_of(cells, options.date_order))
+    cells = samples.spelled(cells)
+    evidence = replace(evidence, meanings=meanings_of(cells, options.date_order))
     fractions = fractions_in(cells)[:_MOST_FRACTIONS] if is_text(cells.type) else []
     digits = None if options.strip_zeros else samples.digits_of(cells, are_all=are_all)
     return replace(evidence, digits=digits, fractions=tuple(fractions))
@@ -366,7 +361,7 @@ def _label_mode(
     if pa.types.is_floating(kind) or (pa.types.is_decimal(kind) and kind.scale == 0 and kind.precision <= 18):
         return replace(text, kind="integer", label_type="int64", declared=declared)
     if pa.types.is_decimal(kind):
-        return text if options.first_edition else replace(text, label_type="auto")
+        return replace(text, label_type="auto")
     if is_bytes(kind):
         return replace(text, as_hex=_holds_hashes(cells))
     if is_text(kind) or pa.types.is_timestamp(kind) or pa.types.is_time(kind):

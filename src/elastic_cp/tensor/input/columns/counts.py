@@ -43,13 +43,14 @@ _ROWS_TO_KNOW_A_SERIAL = 100
 def among_modes(table: Table, fitted: list[str], sample: Sample, options: InputOptions) -> Iterator[str]:
     """Where every column became a mode. Only the last is known by the grouping of the others."""
     stored = [name for name in fitted if name in table.stored.types]
-    for name in () if options.first_edition else stored:
+    for name in stored:
         cells, is_time = samples.filled(sample[name], options), _TIME_NAME.fullmatch(name)
         if _ID_NAME.fullmatch(name) or not samples.holds_integers(cells):
             continue
-        is_named = _COUNT_NAME.fullmatch(name) and not (is_time and options.reader_edition == 2)
         is_last = name == stored[-1] and len(stored) > 2 and not is_time and len(pc.unique(cells)) > 1
-        if is_named or (is_last and _are_grouped([samples.codes(sample[own]) for own in stored[:-1]])):
+        if _COUNT_NAME.fullmatch(name) or (
+            is_last and _are_grouped([samples.codes(sample[own]) for own in stored[:-1]])
+        ):
             yield f"{_question(name)}, if it holds labels"
 
 

@@ -50,7 +50,7 @@ def choices(schema: Schema) -> str:
 
 
 def settled(schema: Schema, options: InputOptions, *, is_later: bool = False) -> Schema:
-    """Of files. Readers before the seventh edition went by the first column.
+    """Says which column dates the rows of files.
 
     So does input that `is_later` than a result, whose own dates are that column's, if it alone gives hours.
     """
@@ -60,7 +60,7 @@ def settled(schema: Schema, options: InputOptions, *, is_later: bool = False) ->
             return replace(schema, dated_by=NO_MODE)
         if column_called(schema, name) or name.lower() in schema.others or "dated_by" not in options.borrowed:
             return dated_by(schema, name)
-    if options.reader_edition < 7 or options.keeps_times or not (is_in_doubt(schema) and _asker(options)):
+    if options.keeps_times or not (is_in_doubt(schema) and _asker(options)):
         return schema
     clocked = {mode.source for mode in schema.modes if mode.time_part in CLOCK_PARTS}
     if is_later and schema.dated_mode and clocked == {schema.dated_mode.source}:
@@ -86,7 +86,7 @@ def looks_at_unfitted(schema: Schema, options: InputOptions) -> bool:
     own = schema.dated_mode
     if not own or any(TIME_PARTS.get(m.time_part or "") for m in schema.modes if m.source == own.source):
         return False
-    return bool(options.since or options.until) and not options.dated_by and options.reader_edition >= 7
+    return bool(options.since or options.until) and not options.dated_by
 
 
 def with_unfitted(schema: Schema, columns: Schema) -> Schema:
@@ -128,8 +128,6 @@ def other_times(schema: Schema) -> list[Mode]:
 def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
     """A job on a dataset with these `columns` may be dated by one that is none of its modes."""
     if not options.dated_by:
-        if options.reader_edition < 7:
-            return schema
         among = schema if schema.dated_mode else columns
         require_one(among, replace(options, since=None, until=None))
         rivals = dated_columns(among).values() if is_in_doubt(among) and _asker(options) else ()

@@ -64,14 +64,14 @@ def of_price(value: str, *, is_later: bool = False) -> str:
 
 def of_modes(table: Table, sample: Sample, options: InputOptions) -> Iterator[str]:
     """`sample` has the columns that became modes by default."""
-    if table.doubt and not options.first_edition:
+    if table.doubt:
         yield table.doubt
     for name, cells in sample.items():
         without = advice([other for other in sample if other != name and not is_unnamed(other)])
         cells = samples.filled(cells, options)
         if is_unnamed(name):
             yield f"a column has no name; name it, or leave it out with {without}"
-        if INDEX_NAME.fullmatch(name) and not options.first_edition:
+        if INDEX_NAME.fullmatch(name):
             yield (
                 f"column {name!r} looks like a stored index, or a level of one without a name of its own. "
                 f"Leave it out with {without}; or name it in --modes to keep it"

@@ -163,7 +163,6 @@ class _Rows:
         self._columns = {name: column[start : start + BATCH_ROWS] for name, column in chunk.columns.items()}
         self._count = len(next(iter(self._columns.values())))
         self._kept: np.ndarray | None = None
-        self._wary = options.reader_edition >= 5
         self._seconds: dict[str, np.ndarray] = {}
         self._known_labels: dict[Mode, pa.Array] = {}
         self._known_times: dict[object, np.ndarray] = {}
@@ -250,7 +249,7 @@ class _Rows:
             ]
         )
         values = self._values(schema.value, first_bad)
-        if schema.value and options.reader_edition >= 7 and not options.thousands:
+        if schema.value and not options.thousands:
             marks = cells.marks_of_values(self._columns[schema.value])
             seen |= Seen(numerals=frozenset(Numerals(OF_THE_VALUE, style=ord(mark)) for mark in marks))
         seen |= self._signs_of_dates(schema)
@@ -403,13 +402,7 @@ class _Rows:
             for quarter in repeated_quarters(instants, self._options) if is_local else ():
                 styles.append(of_repeated_quarter(*quarter, zoned=self._zoned[mode.source]))
             return Seen(numerals=frozenset(Numerals(name, style=style) for style in styles))
-        if (
-            not self._wary
-            or mode.kind != "text"
-            or mode.time_part
-            or mode.as_hex
-            or self._options.exact_labels
-        ):
+        if mode.kind != "text" or mode.time_part or mode.as_hex or self._options.exact_labels:
             return Seen()
         return Seen(numerals=signs_in(name, self._labels(mode), is_bare=mode.source in self._bare))
 
@@ -584,7 +577,7 @@ class _Rows:
                 cause = cause.replace("is empty", f"is missing ({marker})")
                 cause += "" if name == value else ". If it is a real label, say --missing ''"
             raise self._error(row, name, cause)
-        if self._options.missing is None and self._options.reader_edition >= 3:
+        if self._options.missing is None:
             for name in sorted(gaps.keys() - {value}):
                 if self._table.find(name) not in self._table.untyped:
                     self._refuse_markers(name, gaps[name])
@@ -671,7 +664,7 @@ class _Rows:
                 if mode.whole_days and (timed := seconds % DAY_S != 0).any():
                     advice = f"say {mode.source}:date in --modes to fit days, or write every cell with a time"
                     raise cells.BadCell(int(timed.argmax()), f"a time of day among dates; {advice}")
-                if part not in CLOCK_PARTS and options.reader_edition >= 7:
+                if part not in CLOCK_PARTS:
                     self._midnights[mode.source] = are_moved_midnights(column, mode.date_order, options)
             self._known_times[how] = on_service_days(seconds, options) if mode.has_service_days else seconds
         return self._known_times[how]
@@ -695,7 +688,7 @@ class _Rows:
                 return as_arrow(read.nanoseconds)
             if mode.time_part is not None:
                 return time_labels(self._clocked(mode), mode.time_part)
-            if self._wary and mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):
+            if mode.as_hex and not is_bytes(self._table.types[self._table.find(mode.source)]):
                 return cells.hex_digits(column)
             if mode.label_type == "bool":
                 column = cells.truths(column)
@@ -723,8 +716,8 @@ class _Rows:
                 is_raw = is_bytes(column.type) and not mode.as_hex
                 elsewhere = samples.spread_rows(self._table, self._table.find(mode.source))
                 texts = tidied(texts, trims_zeros=self._options.trims_zero_bytes) if is_raw else texts
-                texts = cells.one_spelling(texts, wary=self._wary, elsewhere=elsewhere)
-            if self._options.reader_edition >= 7 and not (self._options.exact_labels or mode.as_hex):
+                texts = cells.one_spelling(texts, elsewhere)
+            if not (self._options.exact_labels or mode.as_hex):
                 cells.refuse_cut_ids(texts)
             if mode.pads_hours:
                 texts = pc.replace_substring_regex(texts.cast(pa.string()), r"^(\d:\d\d:\d\d)$", r"0\1")
@@ -743,12 +736,9 @@ class _Rows:
         if name is None:
             return np.ones(self._count, np.uint8)
         with self._column(name) as column:
-            likely = self._table.decimal_comma_likely or (self._wary and cells.has_decimal_comma(column))
+            likely = self._table.decimal_comma_likely or cells.has_decimal_comma(column)
             # A dataset that e85b66e began has not noted whether its values had decimal commas.
-            likely |= (
-                self._options.keeps_times
-                and self._options.spelling_edition < 7 <= self._options.reader_edition
-            )
+            likely |= self._options.keeps_times and self._options.spelling_edition < 7
             values = cells.values(column, self._options.thousands, decimal_comma_likely=likely)
             if (bad := first_bad(values)) is not None:
                 raise cells.BadCell(*bad)

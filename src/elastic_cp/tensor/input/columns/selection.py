@@ -178,24 +178,24 @@ def listed(option: str, mode: Mode, hashes: str, labels: pa.Array, options: Inpu
     if option == "--where" and not options.exact_labels and is_text(labels.type):
         fractions = fractions_in(labels)
         found |= _among_as_numbers(labels, fractions, hashes) if fractions else False
-    if mode.label_type == "bool" and options.reader_edition >= 6:
+    if mode.label_type == "bool":
         truths = left_out.among_but_for_case(text_array(["false", "true"]), hashes)
         found |= truths.take(as_numpy(labels.cast(pa.int64())))
-    if options.reader_edition >= 5 and mode.time_part == "date":
+    if mode.time_part == "date":
         listed_dates.require_dates(f"{option} {mode.name}", hashes)
         days = labels if pa.types.is_dictionary(labels.type) else labels.dictionary_encode()
         ways = listed_dates.among(days, hashes, mode.date_order, is_stated=options.date_order_is_stated)
         found |= np.all(ways, axis=0)
         cause = f"may be a date of {option}; write those like 2024-01-31, or say --date-order"
         cells.refuse(labels, np.any(ways, axis=0) & ~found, cause)
-    if options.reader_edition >= 3 and not (options.strip_zeros or options.exact_labels):
+    if not (options.strip_zeros or options.exact_labels):
         cause = f"and one in the list of {option} {TWO_SPELLINGS}. --strip-zeros joins them"
         cells.refuse(labels, left_out.among(labels, hashes, but_for_zeros=True) & ~found, cause)
-    if options.reader_edition >= 5 and not options.exact_labels:
+    if not options.exact_labels:
         found |= left_out.among_as_uuids(labels, hashes)
         cause = f"and one in the list of {option} differ only in case, and {TWO_SPELLINGS}"
         cells.refuse(labels, left_out.among_but_for_case(labels, hashes) & ~found, cause)
-    if options.reader_edition >= 7 and not (options.exact_labels or mode.time_part):
+    if not (options.exact_labels or mode.time_part):
         if option == "--where" and is_text(labels.type) and left_out.among(text_array(["0"]), hashes)[0]:
             found |= as_numpy(pc.is_in(labels, text_array(["-0"])))  # A column of floats has two zeros.
         near_misses.refuse(option, hashes, labels, found)

@@ -79,11 +79,8 @@ TIME_OF_DAY = Spelling(rf"(?i)^{_CLOCK}$")
 
 
 @cache
-def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
-    """`strptime` takes microseconds a row, so its notation is turned into a pattern that Arrow can match.
-
-    Readers before the fifth edition were not `wary` of numbers that touch, or of a zone in plain letters.
-    """
+def spelling_of(time_format: str) -> Spelling:
+    """`strptime` takes microseconds a row, so its notation is turned into a pattern that Arrow can match."""
     where, pattern, used, whole_clock = f"--time-format {time_format!r}", "", "", ""
     for run, text in re.findall(f"((?:%[{''.join(_IN_FULL)}])+|%.?)|(\\s+|.)", time_format):
         if text:
@@ -95,10 +92,10 @@ def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
             if spelled is None:
                 known = " ".join(f"%{name}" for name in (*_DAY_DIRECTIVES, *_OTHER_DIRECTIVES))
                 raise InputError(f"{where}: %{directive} is not known; there are {known}")
-            spelled = _IN_FULL[directive] if wary and (place or "f" in run[2:]) else spelled
+            spelled = _IN_FULL[directive] if place or "f" in run[2:] else spelled
             fields += f"(?P<day{len(used)}>{spelled})" if directive in _DAY_DIRECTIVES else spelled
             used += directive * (directive in _DAY_DIRECTIVES)
-        if wary and run in _BEFORE_ONE and not re.search("%[zZ]", time_format):
+        if run in _BEFORE_ONE and not re.search("%[zZ]", time_format):
             fields, whole_clock = f"(?:{fields}|(?P<early>{_BEFORE_ONE[run]}))", run
         pattern += fields
     clock = {name: pattern.count(f"<{name}>") for name in CLOCK_GROUPS}
@@ -114,7 +111,7 @@ def spelling_of(time_format: str, *, wary: bool = True) -> Spelling:
     absent = "".join(f"(?P<{name}>)" for name, count in clock.items() if not count)
     groups = tuple(f"day{number}" for number in range(len(used)))
     day_format = " ".join(f"%{name}" for name in used) or None
-    spelled_out = _zone_at_end(time_format) if wary and used and clock["hour"] and not clock["zone"] else ""
+    spelled_out = _zone_at_end(time_format) if used and clock["hour"] and not clock["zone"] else ""
     return Spelling(f"(?i)^{pattern}{absent}$", groups, day_format, whole_clock, spelled_out)
 
 

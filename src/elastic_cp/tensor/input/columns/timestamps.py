@@ -52,7 +52,7 @@ def check_time_options(options: InputOptions) -> None:
     if options.timezone is not None:
         _local_zone(options)
     if options.time_format not in (None, *spellings.NUMBER_FORMATS):
-        spellings.spelling_of(options.time_format, wary=options.reader_edition >= 5)
+        spellings.spelling_of(options.time_format)
 
 
 def with_clock(dates: pa.Array, clock: pa.Array, rules: ZoneRules | None = None) -> pa.Array:
@@ -233,7 +233,7 @@ def fits_format(cells: pa.Array, options: InputOptions) -> bool:
     """Whether the first cell has a date in `--time-format`. Digits alone could be an id."""
     if options.time_format in (None, *spellings.NUMBER_FORMATS) or not len(cells):
         return False
-    spelling = spellings.spelling_of(options.time_format, wary=True)
+    spelling = spellings.spelling_of(options.time_format)
     return bool(spelling.day_groups) and _matches(cells, spelling.pattern) and not _matches(cells, "^[0-9]+$")
 
 
@@ -256,7 +256,7 @@ def has_clock(texts: pa.Array) -> bool:
 def lacks_dates(cells: pa.Array, options: InputOptions) -> bool:
     """Whether the first cell is only a time of day."""
     if options.time_format not in (None, *spellings.NUMBER_FORMATS) and len(cells):
-        spelling = spellings.spelling_of(options.time_format, wary=options.reader_edition >= 5)
+        spelling = spellings.spelling_of(options.time_format)
         if not spelling.day_groups and not pa.types.is_temporal(cells.type):
             return _matches(cells[:1].cast(pa.string()), spelling.pattern)
     clock = pa.types.is_time(cells.type) or pa.types.is_duration(cells.type)
@@ -286,7 +286,7 @@ def shown_date_order(
     """The order of day, month and year, if the dates exist under only one."""
     if not is_text(first.type) or options.time_format or not _numeric_days(first[:100]):
         return None
-    possible = _orders(options)
+    possible = list(spellings.ORDERS)
     for cells in all_cells:
         if len(possible := spellings.possible_orders(_numeric_days(cells), possible)) == 1:
             return possible[0]
@@ -305,17 +305,13 @@ def follows_format(cells: pa.Array, options: InputOptions) -> bool:
     if not options.time_format or pa.types.is_temporal(cells.type):
         return False
     is_number = options.time_format in spellings.NUMBER_FORMATS
-    pattern = _NUMBER if is_number else spellings.spelling_of(options.time_format, wary=True).pattern
+    pattern = _NUMBER if is_number else spellings.spelling_of(options.time_format).pattern
     return _matches(cells[:1].cast(pa.string()), pattern)
 
 
 def _numeric_days(texts: pa.Array) -> list[str]:
     starts = pc.unique(pc.utf8_slice_codeunits(texts, 0, len("01/02/2024"))).drop_null().to_pylist()
     return [found[0] for start in starts if (found := re.match(spellings.NUMERIC_DAY, start))]
-
-
-def _orders(options: InputOptions) -> list[DateOrder]:
-    return [order for order in spellings.ORDERS if order != "ymd" or not options.first_edition]
 
 
 def _seconds(column: pa.Array, part: str, order: DateOrder | None, options: InputOptions) -> _Seconds:
@@ -357,7 +353,7 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
     """A format that is given serves every column that it fits. The others must need no order."""
     given, spelling, complaint = options.time_format, STAMP, _NOT_A_TIME
     if given and given not in spellings.NUMBER_FORMATS:
-        spelling = spellings.spelling_of(given, wary=options.reader_edition >= 5)
+        spelling = spellings.spelling_of(given)
         complaint = f"does not fit --time-format {given!r}"
     if spelling is STAMP or not _matches(texts, spelling.pattern):
         if _matches(texts, TIME_OF_DAY.pattern):
@@ -369,7 +365,7 @@ def _text_seconds(texts: pa.Array, part: str, order: DateOrder | None, options: 
             return _seconds(stamps, part, order, options)
     if not spelling.day_groups and part not in PARTS_OF_A_DAY:
         raise bad_cell(texts, 0, f"has no date; {_join(part)}")
-    orders = [order] if order else _orders(options)
+    orders = [order] if order else list(spellings.ORDERS)
     needs_time = part in CLOCK_PARTS and not spelling.whole_clock
     seconds, zoned = _spelled_seconds(texts, spelling, orders, needs_time, complaint, options)
     return (seconds - _zone_seconds(spelling.zone), True) if spelling.zone else (seconds, zoned)

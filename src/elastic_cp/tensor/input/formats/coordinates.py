@@ -44,7 +44,7 @@ def holds_coordinates(text: TextFile) -> bool:
 class CoordinateTable(Table):
     def __init__(self, text: TextFile, options: InputOptions) -> None:
         super().__init__(path := text.path)
-        self._text, self._wary = text, options.reader_edition >= 5
+        self._text = text
         self._sizes: list[int] = []
         self._count: int | None = None
         self._stated_first = options.first_index
@@ -127,8 +127,7 @@ class CoordinateTable(Table):
         if piece == 0 and (not small or self._text.is_short):
             self._check_count()
         for offset, block in self._blocks(piece, small):
-            if self._wary:
-                self._text.refuse_zeros(offset, block)
+            self._text.refuse_zeros(offset, block)
             yield Chunk(self._parse(offset, block, names), partial(self._place, offset, block))
 
     def _blocks(self, piece: int, small: bool = False) -> Iterator[tuple[int, bytes]]:
@@ -139,7 +138,7 @@ class CoordinateTable(Table):
 
     def _check_count(self) -> None:
         if self._count is None:
-            if self._wary and self.rows:
+            if self.rows:
                 self._refuse_sizes_with_a_count()
         elif (found := self._entries()) != self._count:
             raise InputError(

@@ -62,9 +62,7 @@ class DelimitedTable(Table):
 
     def __init__(self, text: TextFile, options: InputOptions) -> None:
         super().__init__(text.path)
-        self._text, self._plain_quotes = text, options.first_edition
-        self._wary, self._multiline = options.reader_edition >= 5, options.multiline
-        self._checks_quotes = self._wary or not (self._multiline and options.trust_quotes)
+        self._text, self._multiline = text, options.multiline
         self._trusts_quotes, self._decodes_natively = options.trust_quotes, options.decodes_natively
         self._trusts_lone_quotes = options.trust_lone_quotes
         self.types, self.rows, self.pieces = {}, 0, 1
@@ -79,7 +77,7 @@ class DelimitedTable(Table):
         first_row = header.end
         if options.columns and not self._is_headed_by(options.columns, header):
             first_row, self._header_text = header.start, b""
-        elif lines[first_row:] and not options.first_edition and _RULE.fullmatch(lines[first_row][0]):
+        elif lines[first_row:] and _RULE.fullmatch(lines[first_row][0]):
             first_row += 1
         self._names = list(options.columns or self._names)
         below = islice(
@@ -99,7 +97,7 @@ class DelimitedTable(Table):
         if first_row == 0 and text.head.startswith(BOM):
             self._start = len(BOM)
         self._headers = HeaderFinder(list(self.untyped))
-        if self._checks_quotes and b'"' in self.heading:
+        if b'"' in self.heading:
             self._refuse_swallowed_rows(0, self.heading.replace(BOM, b" " * len(BOM)))
 
     def _is_headed_by(self, names: Sequence[str], first: _Record) -> bool:
@@ -110,7 +108,7 @@ class DelimitedTable(Table):
 
     def _records(self, lines: Iterable[str], delimiter: str) -> Iterator[_Record]:
         """Those that are not empty."""
-        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=not self._plain_quotes)
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
         start = 0
         try:
             for fields in reader:
@@ -144,14 +142,13 @@ class DelimitedTable(Table):
         if not self.types:
             return
         for offset, block in self._text.blocks(piece, self._start, self._record_start, small=small):
-            if self._wary:
-                self._text.refuse_zeros(offset, block)
+            self._text.refuse_zeros(offset, block)
             written = self._cut(offset, block, [*names, *self._spare])
             for name in self._spare:
                 self._refuse_filled(offset, block, trimmed(written.pop(name)))
             columns = {name: trimmed(column) for name, column in written.items()}
             self._refuse_second_header(offset, block, columns)
-            if self._wary and self._headers.may_be_in(columns.values()):
+            if self._headers.may_be_in(columns.values()):
                 self._refuse_respelled_header(offset, block)
             has_blanks = _blank_rows(columns).any()
             columns |= {name: column for name, column in written.items() if name in self.untrimmed}
@@ -172,7 +169,7 @@ class DelimitedTable(Table):
         otherwise = self._text.after_newline
         if not self._multiline:
             return otherwise(text)
-        return quotes.record_start(text, self._delimiter, LONGEST_RECORD_BYTES, otherwise, spaced=self._wary)
+        return quotes.record_start(text, self._delimiter, LONGEST_RECORD_BYTES, otherwise)
 
     def _parse(self, offset: int, block: bytes, names: Sequence[str]) -> dict[str, pa.Array]:
         return {name: trimmed(column) for name, column in self._cut(offset, block, names).items()}
@@ -184,7 +181,7 @@ class DelimitedTable(Table):
         places, is_native = list(map(self._names.index, names)), self._decodes_natively and not quoted
         if is_native and (cut := unquoted.columns_of(block, self._delimiter, len(self._names), places)):
             return dict(zip(names, cut, strict=True))
-        text = self._usual_quotes(offset, block) if quoted and not self._plain_quotes else block
+        text = self._usual_quotes(offset, block) if quoted else block
         syntax = arrow_csv.ParseOptions(
             delimiter=self._delimiter,
             quote_char='"' if quoted else False,
@@ -199,7 +196,7 @@ class DelimitedTable(Table):
         except pa.ArrowInvalid as error:
             self._refuse_swallowed_rows(offset, block)
             raise self._ragged(offset, block, str(error)) from None
-        if quoted and self._checks_quotes and len(columns[self._names[-1]]) - 1 != _count_lines(block):
+        if quoted and len(columns[self._names[-1]]) - 1 != _count_lines(block):
             self._refuse_swallowed_rows(offset, block)
         if quoted and columns[self._names[-1]][-1:].to_pylist() != ["x"]:
             raise self._ragged(offset, block, _NOT_CLOSED)

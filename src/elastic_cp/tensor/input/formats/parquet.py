@@ -37,6 +37,8 @@ _BATCH_COLUMNS = 8
 """A batch of more has fewer rows. The check for repeats reads all that a file has."""
 _BATCH_TEXT_BYTES = 24 << 20
 """Nor does one have more text than this, since it is copied several times on its way."""
+_INT96_UNIT = "us"
+"""Nanoseconds, which Arrow would take, wrap around outside the years 1678 to 2262."""
 _READ_BUFFER_BYTES = 1 << 16
 """The system reads ahead in proportion, so with 1 MiB a look at the first rows read the whole file."""
 _CODED_BYTES_A_ROW = 4
@@ -50,18 +52,16 @@ class ParquetTable(Table):
     def __init__(self, path: str, options: InputOptions) -> None:
         super().__init__(path)
         self._decodes_natively = options.decodes_natively and not objects.is_url(path)
-        # Nanoseconds, which Arrow would take, wrap around outside the years 1678 to 2262.
-        self._int96_unit = None if options.first_edition else "us"
         with (
             damage.reported(path, lambda: "cut off, damaged or not a Parquet file"),
             open_stored(path) as stream,
         ):
-            self._footer, self._schema = read_footer(stream, self._int96_unit)
+            self._footer, self._schema = read_footer(stream)
         if len(set(self._schema.names)) < len(self._schema):
             raise InputError(f"{path}: two columns have the same name: {', '.join(self._schema.names)}")
-        self._meanings = {} if options.first_edition else meanings(self._footer, self._schema, options)
+        self._meanings = meanings(self._footer, self._schema, options)
         self.clock_zones = {name: own.zone for name, own in self._meanings.items() if own.zone}
-        levels = {} if options.first_edition else index_levels(self._schema)
+        levels = index_levels(self._schema)
         self._stored_names, self.types = {}, {}
         for field in self._schema:
             if not INDEX_LEVEL.fullmatch(name := levels.get(field.name, field.name)):
@@ -80,7 +80,6 @@ class ParquetTable(Table):
         self.rows = sum(map(self._rows_in, range(self._footer.num_row_groups)))
         if self.rows != self._footer.num_rows and self._has_uncounted_rows():
             raise InputError(f"{path}: damaged (its footer's counts of rows disagree)")
-        self.rows = self._footer.num_rows if options.first_edition else self.rows
         wanted = count_pieces(self.rows, smallest=1 << 16, largest=2 * BATCH_ROWS)
         self.pieces = max(1, min(wanted, self._footer.num_row_groups))
 
@@ -203,7 +202,7 @@ class ParquetTable(Table):
             buffer_size=0 if remote else _READ_BUFFER_BYTES,
             pre_buffer=remote,
             page_checksum_verification=True,
-            coerce_int96_timestamp_unit=self._int96_unit,
+            coerce_int96_timestamp_unit=_INT96_UNIT,
         )
         narrow = [name for name in names if self.types[name] in (pa.int32(), pa.uint32())]
         chunks = self._described(groups, narrow) if parquet_deltas.may_be_wide(self._footer) else {}
@@ -268,20 +267,20 @@ class ParquetTable(Table):
         )
 
 
-def read_footer(stream: pa.NativeFile, int96_unit: str | None) -> tuple[pq.FileMetaData, pa.Schema]:
+def read_footer(stream: pa.NativeFile) -> tuple[pq.FileMetaData, pa.Schema]:
     """Arrow opens no file whose stored schema has a type that it lacks, such as Polars' Int128.
 
     Parquet's own types are used then. Such a column is among the fixed bytes, so none of those can be fitted.
     """
     try:
-        file = pq.ParquetFile(stream, coerce_int96_timestamp_unit=int96_unit)
+        file = pq.ParquetFile(stream, coerce_int96_timestamp_unit=_INT96_UNIT)
         return file.metadata, file.schema_arrow
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         if isinstance(error, pa.ArrowInvalid) and "storage type" not in str(error):  # That of an extension.
             raise
     length = 8 + int.from_bytes(stream.read_at(4, stream.size() - 8), "little")
     footer = stream.read_at(length, stream.size() - length).replace(b"ARROW:schema", b"ARROW:unused")
-    file = pq.ParquetFile(pa.BufferReader(footer), coerce_int96_timestamp_unit=int96_unit)
+    file = pq.ParquetFile(pa.BufferReader(footer), coerce_int96_timestamp_unit=_INT96_UNIT)
     unknown = pa.struct([("Int128, or another type that Arrow lacks", pa.binary())])
     fields = [f.with_type(unknown) if pa.types.is_fixed_size_binary(f.type) else f for f in file.schema_arrow]
     return file.metadata, pa.schema(fields, file.schema_arrow.metadata)

@@ -40,15 +40,15 @@ class Meaning(NamedTuple):
 
 def meanings(footer: pq.FileMetaData, schema: pa.Schema, options: InputOptions) -> dict[str, Meaning]:
     """For the columns that must be converted. INT96 must be read in microseconds."""
-    found, edition, rules = {}, options.reader_edition, options.zone_rules
+    found, rules = {}, options.zone_rules
     utc = pa.timestamp("us", "UTC")
     # Hive and Trino take a time to be in the writer's zone, which so turns it back into the table's clock.
-    zone = (footer.metadata or {}).get(_WRITERS_ZONE, b"").decode(errors="replace") if edition >= 3 else ""
+    zone = (footer.metadata or {}).get(_WRITERS_ZONE, b"").decode(errors="replace")
     for name in _utc_int96(footer):
         found[name] = _on_clock_of(zone, rules) if zone else Meaning(utc, lambda column: column.view(utc))
     for field in schema:
         stored = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
-        if edition >= 3 and is_bytes(stored):
+        if is_bytes(stored):
             found[field.name] = Meaning(field.type, _text_if_it_is)
         if pa.types.is_decimal(stored) and stored.bit_width < 128:  # Few of Arrow's functions take these.
             wide = pa.decimal128(stored.precision, stored.scale)

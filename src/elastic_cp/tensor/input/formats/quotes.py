@@ -73,23 +73,21 @@ def _lines_like(text: bytes, pattern: str) -> list[int]:
     return list(offsets[:-1][as_numpy(pc.match_substring_regex(lines, pattern))].tolist())
 
 
-def record_start(
-    text: bytes, delimiter: str, reach: int, otherwise: RecordStart, *, spaced: bool
-) -> int | None:
+def record_start(text: bytes, delimiter: str, reach: int, otherwise: RecordStart) -> int | None:
     """Finds a record's start without knowing whether `text` begins inside quotes.
 
     A quote beside an ordinary character settles it. After one, an odd run of quotes ends a quoted field or
     is a stray in a bare field: either way we are outside. Before one, and after a delimiter, it opens a
     field. If neither occurs we take it that we are outside, and the reader of the text before checks that,
-    because its last quote must be closed. With `spaced`, spaces beside a quote are passed over.
+    because its last quote must be closed. Spaces beside a quote are passed over.
     """
     if (first := text.find(b'"', 0, reach)) < 0:
         return otherwise(text)
     mark = re.escape(delimiter).encode()
-    ends, gap = mark + rb"\r\n", rb" *+" * spaced
-    plain = rb'[^"%b%b]' % (ends, b" " * spaced)
+    ends, gap = mark + rb"\r\n", rb" *+"
+    plain = rb'[^"%b ]' % ends
     settling = re.compile(rb'%b%b"(?>"")*+(?=[^"])|(?=[%b]%b"%b%b)' % (plain, gap, ends, gap, gap, plain))
-    if not (settled := settling.search(text, max(0, first - 1 - spaced * _SPACES_BEFORE_A_QUOTE), reach)):
+    if not (settled := settling.search(text, max(0, first - 1 - _SPACES_BEFORE_A_QUOTE), reach)):
         return otherwise(text)
     field = rb'(?:%b%b|(?!%b"))[^%b]*+' % (gap, QUOTED, gap, ends)
     rest = re.compile(rb"(?>%b%b)*+%b(?:\r\n|\r(?=.)|\n)" % (field, mark, field), re.DOTALL)

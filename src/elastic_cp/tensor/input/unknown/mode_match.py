@@ -101,7 +101,7 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
 
 
 def darkens_whole_days(schema: Schema, options: InputOptions) -> bool:
-    """Readers before the eighth edition weighed every minute alike."""
+    """Whether an outage takes its whole days. Factors stored before edition 8 weigh every minute alike."""
     if schema.darkens_whole_days is not None:
         return schema.darkens_whole_days
     sources = schema.dated_mode.sources if schema.dated_mode else ()
