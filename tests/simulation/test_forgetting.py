@@ -1,10 +1,13 @@
 """A machine that alone had some input is not forgotten unawares, since later listings would do without it."""
 
+import asyncio
+import shutil
+
 import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.machine_removal import forget
-from tests.simulation import users
+from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play
 from tests.simulation.world import World
 
@@ -49,3 +52,28 @@ def test_a_restart_does_not_hide_what_the_job_had_listed():
         gone.start()
 
     play(story, World(0, 4))
+
+
+def test_files_in_a_riders_folder_are_known_to_a_later_leader_and_to_forget(monkeypatch):
+    named = shutil.copytree(inputs.folder(), f"{inputs.top()}/holder=R7", dirs_exist_ok=True)
+    monkeypatch.setattr(inputs, "folder", lambda: named)
+
+    async def story(world):
+        gone, others = followers(world)[0], [place.machine for place in followers(world)[1:3]]
+        world.input_holders = [[gone.machine], *[others] * 3]
+        job = await users.submit(world)
+        while not (bare := await world.control.inputs(world.records[job])):
+            await asyncio.sleep(0.001)
+        (leader := world.leader).kill()
+        await finished(world, job)
+        leader.start()
+        assert "R7" not in repr((bare, world.records[job]))
+        gone.kill()
+        await users.until(world, lambda: gone.id in world.roster.absent)
+        with pytest.raises(InputError, match=r"only m.* had .*holder=\*/day-0\.parquet"):
+            await forget(world.control, gone.machine)
+        world.input_holders[0] = others
+        await forget(world.control, gone.machine)
+        gone.start()
+
+    play(story, World(0, 7))
