@@ -19,4 +19,15 @@
 
 All of that card's rows now go to one node. With many more nodes that node's share does not shrink, so the gap will grow. That was not measured.
 
-**What is left.** Without a mode that tells the weekday, days still weigh alike, as minutes did. By an estimate, a dark weekend then gives a level about a fifth too high. The like remedy would be to refuse such a fit, or to darken whole weeks. Neither was built.
+## A dark weekend
+
+Without a mode that tells the weekday, days still weighed alike, as minutes had. With weekends at a third of the other days and `time:hour`, one dark weekend made a station's level 24% too high over one week, 10% over two and 4.6% over four. At a station that is busy on weekends it was 22% too low over two.
+
+| Option | Verdict |
+|---|---|
+| Weigh each day by all stations' taps | Not built. It has the wrong sign for the station that is busy on weekends, and knows nothing of a weekend's other hours. |
+| Weigh each day by the label's own taps on that weekday | Not built. It needs the mode that the fit lacks. |
+| Darken the whole week | It leaves out 168 hours for an outage of two. |
+| **Darken the outage's hours on every day of its week** | Each weekday loses as much, so the weight is right for any weekly pattern. Both stations come within the test's 4%. |
+
+Three cases are refused, with the words to type: the rule leaves nothing of a label; it empties an end of a period that is not named; or the observed days are unlike the period's, as three days of ten are. The last goes by the total variation between the two mixes of weekdays. Its limit of 6% lets whole weeks stand for any month, so such a level can still be off by 6% of the gap between the busiest and the quietest weekday.

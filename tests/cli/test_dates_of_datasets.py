@@ -47,7 +47,7 @@ def test_a_datasets_outages_go_by_no_other_column_than_its_days(added, cluster, 
     with pytest.raises(InputError, match="`dataset add` --dated-by time or --dated-by issued"):
         fit(dataset, 1, **asked)
     dataset.add(tmp_path, dated_by="time")
-    assert fit(dataset, 1, since="2025-03-03", until="2025-03-16", **asked).summary.total == 280 - 7
+    assert fit(dataset, 1, since="2025-03-03", until="2025-03-16", **asked).summary.total == 280 - 7 * 7
     with pytest.raises(InputError, match="outages go by 'time'"):
         fit(dataset, 1, dated_by="issued", **asked)
 

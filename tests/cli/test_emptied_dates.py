@@ -101,10 +101,10 @@ def test_a_dataset_counts_the_emptied_dates_that_its_files_do(cluster, tmp_path,
 
 
 def test_an_outage_of_an_emptied_end_is_no_day_of_zeros(cluster):
-    taps = pd.concat([taps_on("Busy", range(7)), taps_on("Quiet", range(6))])
-    dark = [{"station": "Quiet", "start": "2025-03-09", "end": "2025-03-10"}]
-    result = fit(taps, cluster, "hour", unknown=dark, until="2025-03-09")
-    assert len(result.summary.dates) == 7 and per_week(result) == pytest.approx(700, rel=1e-3)
+    taps = pd.concat([taps_on("Busy", range(14)), taps_on("Quiet", range(13))])
+    dark = [{"station": "Quiet", "start": "2025-03-16", "end": "2025-03-17"}]
+    result = fit(taps, cluster, "hour", unknown=dark, until="2025-03-16")
+    assert len(result.summary.dates) == 14 and per_week(result) == pytest.approx(700, rel=1e-3)
     assert elastic_cp.verify(result, taps).agrees
 
 

@@ -142,11 +142,13 @@ def test_a_datasets_outages_hold_without_a_mode_of_time(fit, all_taps, nodes):
     asked = {"modes": MODES[:2], "where": ["time:weekday=mon..thu"], "unknown": outages(OUTAGES[1:2])}
     with pytest.raises(elastic_cp.InputError, match="--since and --until will do"):
         fit(dataset, **asked)
-    result, taps = fit(dataset, **asked, **week(0)), all_taps[all_taps.time.dt.day < 7]
+    result = fit(dataset, **asked, since=week(0)["since"], until=week(1)["until"])
+    taps = all_taps[all_taps.time.dt.day_of_week < 4]
     own = taps[taps.station == "S1"]
-    assert result.summary.total == len(taps) - own.is_lost.sum()
+    is_dark = own.time.dt.day < 10
+    assert result.summary.total == len(taps) - is_dark.sum()
     cards, stations = in_order(result)
-    assert (cards @ stations[1]).sum() == pytest.approx((~own.is_lost).sum() / 0.75, rel=0.01)
+    assert (cards @ stations[1]).sum() == pytest.approx((~is_dark).sum() / 0.5, rel=0.01)
     assert elastic_cp.verify(result, dataset, cluster=nodes).disagreements == []
 
 

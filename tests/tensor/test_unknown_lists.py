@@ -76,6 +76,18 @@ def with_dark_days(rows, late):
     return rows + days
 
 
+def with_dark_weekdays(rows, late):
+    """Without a mode of weekdays, an outage's part of a week is dark on each day of that week."""
+    day, copies = datetime.timedelta(days=1), []
+    for row, monday in itertools.product(rows, [MONDAY + late + 7 * day * week for week in range(3)]):
+        start, end = max(row["start"] or monday, monday), min(row["end"], monday + 7 * day)
+        if row["weight"] < 1 and start < end < start + 7 * day:
+            for shift in range(-7, 8):
+                times = {"start": max(start + shift * day, monday)}
+                copies.append(row | times | {"end": min(end + shift * day, monday + 7 * day), "weight": 0})
+    return rows + copies
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_a_weight_is_the_share_of_the_cells_time_that_was_observed(seed):
     random = np.random.default_rng(seed)
@@ -84,6 +96,8 @@ def test_a_weight_is_the_share_of_the_cells_time_that_was_observed(seed):
     observed, steps, seen = Counter(), Counter(), rows
     if parts[-1] in ("weekday", "date"):
         seen = with_dark_days(rows, datetime.timedelta(hours=late))
+    if parts == ["hour"]:
+        seen = with_dark_weekdays(rows, datetime.timedelta(hours=late))
     for step in range(288 * DAYS):
         time, day = (
             MONDAY + datetime.timedelta(hours=late) + step * STEP / 2,

@@ -26,7 +26,7 @@ from elastic_cp.tensor.days.calendar import (
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_batch, hours_of_quarters
 from elastic_cp.tensor.days.two_columns import compared_times, hours_of_rows
 from elastic_cp.tensor.input.unknown.declared import Unknown
-from elastic_cp.tensor.input.unknown.mode_match import darkens_whole_days
+from elastic_cp.tensor.input.unknown.mode_match import with_own_widening
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.survey import encode_column
 from elastic_cp.tensor.repeats import verdict
@@ -223,5 +223,5 @@ def schema_for(by: Sequence[str], schema: Schema, options: InputOptions) -> Sche
     dated = [schema.dated_mode] if schema.dated_mode else compared_times(schema, options)
     names = dict.fromkeys([*by, *(mode.name for mode in dated)])
     needs_all = options.may_drop_rows or verdict.is_needed(schema, options)
-    schema = msgspec.structs.replace(schema, darkens_whole_days=darkens_whole_days(schema, options))
+    schema = with_own_widening(schema, options)
     return schema.led_by([modes[name] for name in names], only=not needs_all)

@@ -412,8 +412,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The columns of dates that are no modes, where a period must be held against them."""
     same_dates: tuple[str, ...] = ()
     """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
-    darkens_whole_days: bool | None = None
-    """Whether an outage does. None: that follows from these modes. A sum over some of them has the fit's."""
+    widening: tuple[bool, bool] | None = None
+    """Of outages, to days and to weeks. None: that follows from these modes. A sum of some has the fit's."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 

@@ -17,7 +17,7 @@ from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WE
 from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.cell_weights import Folding
-from elastic_cp.tensor.input.unknown.mode_match import darkens_whole_days, matched, modes_of_time
+from elastic_cp.tensor.input.unknown.mode_match import matched, modes_of_time, with_own_widening
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema
 
@@ -157,7 +157,7 @@ def _schema(result: ResultFolder, options: InputOptions, columns: Sequence[str] 
 
     schema = result.summary.unknown_in or Schema(modes=tuple(map(described, result.modes)), value=None)
     schema = replace(schema, others=(*schema.others, *columns))
-    schema = replace(schema, darkens_whole_days=darkens_whole_days(schema, options))
+    schema = with_own_widening(schema, options)
     if not ((timed := modes_of_time(schema)) and (rows := matched(schema, options)).is_timed):
         names = [own.name for own in options.where[: len(schema.filters)]]
         return schema if names == [own.name for own in schema.filters] else replace(schema, filters=())

@@ -20,7 +20,7 @@ from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.protocol.storage.retrieval import Fetch
 from elastic_cp.tensor.days.two_columns import require_placed
 from elastic_cp.tensor.input.unknown.cell_weights import Folded, Folding, require_few
-from elastic_cp.tensor.input.unknown.declared import WHOLE_DAYS, note_on_dark_rows
+from elastic_cp.tensor.input.unknown.declared import note_on_dark_rows
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions, Schema, Seen
@@ -60,8 +60,8 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
     if options.dated_by and folding.is_timed and folding.modes:
         require_placed(tensor.schema, seen, options.dated_by, are_whole_days=folding.lists_whole_days)
     notes = [f"--unknown: {note}" for note in folding.rows.notes]
-    if folding.rows.is_widened and folding.modes:
-        notes.append(f"--unknown: {WHOLE_DAYS}")
+    if folding.modes:
+        notes += [f"--unknown: {note}" for note in folding.rows.widenings]
     if seen.dark_rows:
         notes.append(note_on_dark_rows(seen.dark_rows))
     if only_given:
@@ -70,6 +70,8 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
                 "--absent unknown counts each given cell in full, so --unknown can have no weights"
             )
         return plain._replace(notes=notes)
+    if seen.dark_rows:
+        await compute(folding.require_something_left)
     if not folding.modes:
         notes.append(f"--unknown matches nothing{folding.dates}, so all counts as observed")
         return await _with_open_parts(view, tensor, plain._replace(notes=notes))
@@ -82,6 +84,7 @@ async def masking(view: View, tensor: Loaded, seen: Seen = NOTHING_SEEN) -> Mask
 
     def fold() -> Masking:
         found = folding.folded({mode: labels.to_arrow() for mode, labels in whole.labels.items()})
+        folding.require_like_weekdays(found)
         said = [*notes, *_notes(found, folding, options)]
         if not len(found.cells):
             return plain._replace(named_days=found.named_days, notes=said)
@@ -127,7 +130,7 @@ def _notes(found: Folded, folding: Folding, options: InputOptions) -> list[str]:
     may_lack = options.unknown.is_inherited or options.where or options.leave_out
     if found.unmatched and not (found.used or may_lack):
         raise InputError(f"--unknown matches nothing: {lacking}; check the spelling, or omit the option")
-    dark, rows = np.count_nonzero(found.weights == 0), len(folding.rows.weights)
+    dark, rows = np.count_nonzero(found.weights == 0), len(np.unique(folding.rows.numbers))
     notes = [
         f"--unknown: {found.used:,} of its rows apply{folding.dates}; of the cells of {folding.names}, "
         f"{dark:,} were not observed and {len(found.weights) - dark:,} only in part"

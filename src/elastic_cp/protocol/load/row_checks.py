@@ -13,7 +13,6 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load import rewrites, shuffle_steps
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.load.spellings import refuse_respelled_keys
-from elastic_cp.tensor.input.unknown.declared import WHOLE_DAYS
 from elastic_cp.tensor.input.unknown.mode_match import matched
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.repeats import verdict
@@ -77,11 +76,12 @@ async def _sampled(
 
 
 def no_entries(view: View, inputs: Inputs) -> InputError:
-    if view.spec.options.where:
-        return view.spec.options.nothing_passes()
+    options = view.spec.options
+    has_outages = options.unknown and not view.spec.change
+    widenings = matched(inputs.schema, options).widenings if has_outages else ()
+    if options.where:
+        return InputError("; ".join([str(options.nothing_passes()), *widenings]))
     names = view.spec.inputs if inputs.sources[0].tiles else [source.file.path for source in inputs.sources]
-    text, options = f"{some(names)}: there are no nonzero entries", view.spec.options
-    if options.unknown and not view.spec.change:
-        text += " outside what --unknown declares dark"
-        text += f"; {WHOLE_DAYS}" * matched(inputs.schema, options).is_widened
-    return InputError(text)
+    text = f"{some(names)}: there are no nonzero entries"
+    text += " outside what --unknown declares dark" if has_outages else ""
+    return InputError("; ".join([text, *widenings]))

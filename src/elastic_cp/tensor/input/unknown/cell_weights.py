@@ -13,17 +13,25 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.days import two_columns
-from elastic_cp.tensor.days.calendar import MORNING, date_of, day_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, MORNING, date_of, day_of, weekdays_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns import selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, on_service_days, time_labels
-from elastic_cp.tensor.input.unknown.declared import WHOLE
-from elastic_cp.tensor.input.unknown.mode_match import Matched, day_starts_s, matched, modes_of_time, places
+from elastic_cp.tensor.input.unknown.declared import WHOLE, WHOLE_WEEKS
+from elastic_cp.tensor.input.unknown.mode_match import (
+    Matched,
+    day_starts_s,
+    matched,
+    modes_of_time,
+    places,
+    widening,
+)
 from elastic_cp.tensor.source import InputOptions, Schema
 
 MOST_CELLS = 1 << 24
@@ -32,6 +40,9 @@ _ABSENT = -2
 _MOST_SHOWN = 3
 _THROUGHOUT = 0.9
 """Of the days. A label that was dark for so long may have no rows, and need not be misspelled."""
+MOST_SKEW = 0.06
+"""Whole weeks have at most 0.055 against a month. A level errs by the skew times the gap between the busiest
+weekday and the quietest, in mean days."""
 
 
 class Folded(NamedTuple):
@@ -45,6 +56,9 @@ class Folded(NamedTuple):
     """Some labels that the tensor lacks, although they were not dark for the whole period."""
     used: int
     """The list's rows that name some cell."""
+    skew: float
+    """The largest part of a cell's observed time that would have to move to other weekdays, to be spread
+    over them as the cell's whole time is."""
 
 
 class Clock(NamedTuple):
@@ -71,7 +85,7 @@ class Folding:
         day_shares: Sequence[tuple[int, float]] = (),
     ) -> None:
         self._schema, self._options, self._day_shares = schema, options, day_shares
-        days = [*days, *(day for day, _ in day_shares)]
+        self._days = days = [*days, *(day for day, _ in day_shares)]
         self.rows: Matched = matched(schema, options)
         """Those within the period, and cut to it."""
         self.is_timed = self.rows.is_timed
@@ -96,11 +110,39 @@ class Folding:
     @property
     def lists_whole_days(self) -> bool:
         """The same, as the ranges were written."""
-        return self.has_whole_days and not self.rows.is_widened
+        return self.has_whole_days and not self.rows.cuts_days
 
     def require_one_time(self) -> None:
         if self.is_timed and self.modes:
             two_columns.require_one_time(self._schema, are_whole_days=self.lists_whole_days)
+
+    def require_something_left(self) -> None:
+        """Whole weeks must leave something of each label that was observed, and of the period's ends."""
+        if WHOLE_WEEKS not in self.rows.widenings:
+            return
+        options, rows = self._options, matched(self._schema, self._options)
+        is_of_all = np.all([rows.weights == 0, *(own == WHOLE for own in rows.codes.values())], axis=0)
+        starts, ends = rows.times[:, is_of_all & (np.diff(rows.times, axis=0)[0] == DAYS_A_WEEK * DAY_S)]
+        if (not options.since and self.period[0] in ends) or (not options.until and self.period[1] in starts):
+            raise InputError(
+                "--unknown leaves no row of the first or the last week, so say --since and --until: "
+                + WHOLE_WEEKS
+            )
+        schema = replace(self._schema, widening=(widening(self._schema, options)[0], False))
+        listed = Folding(schema, options, self._days, self._day_shares)
+        for mode in self.rows.codes:
+            before = listed.dark_for(mode, 1).to_pylist() if mode in listed.rows.codes else []
+            for label in sorted(set(self.dark_for(mode, 1).to_pylist()).difference(before)):
+                name = schema.modes[mode].name
+                raise InputError(f"--unknown leaves nothing of {name} {label!r}: {WHOLE_WEEKS}")
+
+    def require_like_weekdays(self, found: Folded) -> None:
+        if found.skew > MOST_SKEW:
+            raise InputError(
+                "--unknown leaves some labels only weekdays that are unlike the period's, so their level "
+                "cannot be told; fit time:hour-of-week, add time:weekday, or give --since and --until for "
+                "whole weeks"
+            )
 
     @property
     def names(self) -> str:
@@ -146,7 +188,8 @@ class Folding:
             found = places(self.rows.labels[mode], texts[mode])
             named[mode] = np.append(np.where(found < 0, _ABSENT, found).astype(np.int64), WHOLE)[codes]
         rows = np.flatnonzero(np.all([own != _ABSENT for own in named.values()], axis=0))
-        used, strides = len(rows), {m: math.prod(sizes[n] for n in self.modes if n > m) for m in self.modes}
+        used = len(np.unique(self.rows.numbers[rows]))
+        strides = {m: math.prod(sizes[n] for n in self.modes if n > m) for m in self.modes}
 
         # A cell's key is that of its labels plus that of its time.
         keys = np.zeros(len(rows), np.int64)
@@ -185,9 +228,14 @@ class Folding:
         cells, places_of = np.unique(keys + slot_keys[slots], return_inverse=True)
         seconds = np.bincount(alike, np.diff(edges) * shares)[alike]
         weights = 1 - np.bincount(places_of, lost * shares[slots] / seconds[slots])
+        weekdays, moved = weekdays_of((edges[:-1] - edges[0]) // DAY_S), np.zeros(len(cells))
+        for is_on in weekdays == np.arange(DAYS_A_WEEK)[:, None]:
+            due = (np.bincount(alike, np.diff(edges) * shares * is_on)[alike] / seconds.clip(1))[slots]
+            moved += abs(np.bincount(places_of, lost * shares[slots] / seconds[slots] * (is_on[slots] - due)))
+        skew = float(np.max(moved / 2 / weights.clip(1e-9) * (weights > 1e-9), initial=0))
         indices = np.column_stack(np.unravel_index(cells, list(sizes.values()))).astype(np.uint32)
         weights = np.where(weights < 1e-9, 0, weights)
-        return Folded(self.modes, indices, weights, named_days, self._unmatched(named), used)
+        return Folded(self.modes, indices, weights, named_days, self._unmatched(named), used, skew)
 
     def _slots(self, texts: Mapping[int, pa.Array]) -> tuple[Array, dict[int, Array], Array, Array]:
         """Stretches of one day with the same labels: edges, rows by mode, which count, and their shares."""

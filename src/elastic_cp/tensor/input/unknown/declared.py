@@ -27,6 +27,10 @@ WHOLE_DAYS = (
     "without a mode of hours, an outage covers the whole of each day that it touches; "
     "to keep the other hours, fit a mode such as time:hour-of-week"
 )
+WHOLE_WEEKS = (
+    "without a mode that tells the weekday, an outage covers its hours on every day of its week; "
+    "to keep the other days, fit time:hour-of-week or add time:weekday"
+)
 
 
 class Rows(NamedTuple):

@@ -7,6 +7,8 @@ Rules:
   darken far more than was meant.
 - Without a mode of hours nothing tells how busy a part of a day is. So a day within which a range begins or
   ends is wholly dark for that range's labels.
+- Without a mode that tells the weekday nothing tells how busy a day is. So what a range has of a week is dark
+  on every day of that week. Weeks begin with `--since`, or else on Monday.
 """
 
 import functools
@@ -15,17 +17,30 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text, text_array
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, DAYS_A_WEEK, TIME_PARTS, day_of, weekday_of
 from elastic_cp.tensor.input.columns import cells, date_column, timestamps
-from elastic_cp.tensor.input.unknown.declared import FOREVER, NO_COLUMN, UNNAMED, WHOLE, Rows
+from elastic_cp.tensor.input.columns.timestamps import DAY_S
+from elastic_cp.tensor.input.unknown.declared import (
+    FOREVER,
+    NO_COLUMN,
+    UNNAMED,
+    WHOLE,
+    WHOLE_DAYS,
+    WHOLE_WEEKS,
+    Rows,
+)
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.forms import canonical
 from elastic_cp.tensor.labelling.spellings import as_read, trimmed_if_padded
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
+
+_WEEK_S = DAYS_A_WEEK * DAY_S
+_TELL_THE_WEEKDAY = ("hour-of-week", "weekday", "date")
 
 
 class Matched(NamedTuple):
@@ -38,9 +53,13 @@ class Matched(NamedTuple):
     times: Array
     """(2, rows), by the local clock."""
     weights: Array
+    numbers: Array
+    """Each row's in the list. Widening may make several rows of one."""
     notes: list[str]
-    is_widened: bool = False
-    """Whether parts of days were made whole ones."""
+    widenings: tuple[str, ...] = ()
+    """A note on each rule that has made ranges longer."""
+    cuts_days: bool = False
+    """Whether a range that was widened began or ended within a day."""
 
     @property
     def is_timed(self) -> bool:
@@ -49,7 +68,8 @@ class Matched(NamedTuple):
     def chosen(self, rows: Array) -> "Matched":
         """Without the modes in which these rows name no label."""
         codes = {mode: own[rows] for mode, own in self.codes.items() if (own[rows] != WHOLE).any()}
-        return self._replace(codes=codes, times=self.times[:, rows], weights=self.weights[rows])
+        times, weights, numbers = self.times[:, rows], self.weights[rows], self.numbers[rows]
+        return self._replace(codes=codes, times=times, weights=weights, numbers=numbers)
 
 
 @functools.lru_cache(maxsize=2)
@@ -96,32 +116,76 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
         )
     if remarks:
         notes.append(f"its column{'s' * (len(remarks) > 1)} {', '.join(remarks)} had no effect")
-    found = Matched(labels, codes, local_times(rows, options), rows.weights, notes).chosen(is_usable)
-    return _widened(found, day_starts_s(schema, options)) if darkens_whole_days(schema, options) else found
+    times, numbers = local_times(rows, options), np.arange(len(rows.weights))
+    found = Matched(labels, codes, times, rows.weights, numbers, notes).chosen(is_usable)
+    (to_days, to_weeks), start_s = widening(schema, options), day_starts_s(schema, options)
+    found = _on_whole_days(found, start_s) if to_days else found
+    has_weeks = any(mode.time_part == "week" for mode in schema.modes)
+    first_day = day_of(options.since) if options.since and not has_weeks else -weekday_of(0)
+    return _on_every_weekday(found, first_day * DAY_S + start_s) if to_weeks else found
 
 
-def darkens_whole_days(schema: Schema, options: InputOptions) -> bool:
-    """Whether an outage takes its whole days. Factors stored before edition 8 weigh every minute alike."""
-    if schema.darkens_whole_days is not None:
-        return schema.darkens_whole_days
+def widening(schema: Schema, options: InputOptions) -> tuple[bool, bool]:
+    """Whether outages grow to whole days, and whether to every day of their weeks.
+
+    Factors stored before edition 8 weigh every minute alike.
+    """
+    if schema.widening is not None:
+        return schema.widening
     sources = schema.dated_mode.sources if schema.dated_mode else ()
     has_hours = any(mode.time_part in CLOCK_PARTS and mode.sources == sources for mode in schema.modes)
-    return options.reader_edition >= 8 and not has_hours
+    has_weekdays = any(mode.time_part in _TELL_THE_WEEKDAY for mode in schema.modes)
+    return options.reader_edition >= 8 and not has_hours, options.reader_edition >= 8 and not has_weekdays
 
 
-def _widened(rows: Matched, start_s: int) -> Matched:
+def with_own_widening(schema: Schema, options: InputOptions) -> Schema:
+    """For a sum over some of its modes, in which outages are to cover what they do in the fit."""
+    return replace(schema, widening=widening(schema, options))
+
+
+def _on_whole_days(rows: Matched, start_s: int) -> Matched:
     """A dark range grows to whole days. One with a weight keeps it for the days that it covers."""
-    into_day = (rows.times - start_s) % timestamps.DAY_S * (abs(rows.times) < FOREVER)
+    into_day = (rows.times - start_s) % DAY_S * (abs(rows.times) < FOREVER)
     if not into_day.any():
         return rows
     mornings, is_dark = rows.times - into_day, rows.weights == 0
-    grown = np.array([mornings[0], mornings[1] + timestamps.DAY_S * (into_day[1] > 0)])
+    grown = np.array([mornings[0], mornings[1] + DAY_S * (into_day[1] > 0)])
     ends, cut = np.nonzero(into_day * ~is_dark)
-    days = mornings[ends, cut] + np.array([[0], [timestamps.DAY_S]])
+    days = mornings[ends, cut] + np.array([[0], [DAY_S]])
     return rows.chosen(np.append(np.arange(len(is_dark)), cut))._replace(
         times=np.hstack([np.where(is_dark, grown, rows.times), days]),
         weights=np.append(rows.weights, np.zeros(len(cut))),
-        is_widened=True,
+        widenings=(WHOLE_DAYS,),
+        cuts_days=True,
+    )
+
+
+def _on_every_weekday(rows: Matched, start_s: int) -> Matched:
+    """A range keeps its weight for the weeks that it covers. Its part of another week is dark every day."""
+    into_week = (rows.times - start_s) % _WEEK_S * (abs(rows.times) < FOREVER)
+    sides, cut = np.nonzero(into_week * (rows.times[0] < rows.times[1]))
+    if not len(cut):
+        return rows
+    weeks = rows.times - into_week
+    covered = np.array([weeks[0] + _WEEK_S * (into_week[0] > 0), weeks[1]])
+    starts, ends = rows.times[:, cut].clip(week := weeks[sides, cut], week + _WEEK_S)
+    # A part that runs past midnight reaches into the week from the day before it.
+    copies = week + (starts - week) % DAY_S + DAY_S * np.arange(-1, DAYS_A_WEEK)[:, None]
+    daily = np.array([copies, copies + ends - starts]).clip(week, week + _WEEK_S)
+    is_long = ends - starts >= DAY_S
+    daily[:, :, is_long] = week[is_long]
+    daily[1, 0, is_long] += _WEEK_S
+    times = np.hstack([covered, daily.reshape(2, -1)])
+    origins = np.append(np.arange(len(rows.weights)), np.tile(cut, len(copies)))
+    return (
+        rows.chosen(origins)
+        ._replace(
+            times=times,
+            weights=np.append(rows.weights, np.zeros(copies.size)),
+            widenings=(*rows.widenings, WHOLE_WEEKS),
+            cuts_days=rows.cuts_days or bool((into_week % DAY_S).any()),
+        )
+        .chosen(times[0] < times[1])
     )
 
 
