@@ -155,3 +155,27 @@ def test_a_rewrite_is_noticed_although_its_reader_was_lost_in_the_third_reading(
         return (await finished(world, job)).rereads
 
     assert World(0, 4, 1).run(story) == 3
+
+
+@pytest.mark.parametrize(("later", "rereads"), [((1, 1, 1), 0), ((1, 1, 2), 1), (None, 1)])
+def test_new_machines_judge_a_shared_folder_once_those_that_listed_it_are_gone(later, rereads, monkeypatch):
+    losses = []
+    monkeypatch.setattr(stamps, "stamp", lambda path: later if losses else (1, 1, 1))
+
+    async def without_notes(*_):
+        return None
+
+    monkeypatch.setattr(notes, "find_rewritten", without_notes)
+
+    def replace_the_followers(world):
+        for place in followers(world):
+            losses.append(place.kill())
+            world.add_place(f"new-{place.machine}").start()
+
+    async def story(world):
+        await users.assembled(world)
+        job = await users.submit(world)
+        await world.when(request("FindRewritten"), lambda _: replace_the_followers(world))
+        return (await finished(world, job)).rereads
+
+    assert World(0, 4, 1).run(story) == rereads

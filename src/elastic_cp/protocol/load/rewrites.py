@@ -3,6 +3,7 @@
 The node that read them may be gone, with what it had noted. But each block's receipts have a sum of the
 stamps under which its pieces were read, which the files' present stamps must give again. Copies of a file
 have stamps of their own, so they can be judged only if two of a file's machines agree, or it has only one.
+For a folder that all machines saw, later ones that see it too take the place of those that are gone.
 Rows that cannot be judged are read again, but at most twice.
 """
 
@@ -29,10 +30,12 @@ async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts], *, doub
 
     async def stamps(holders: frozenset[str], paths: list[str]) -> dict[str, Stamp | None]:
         request = m.ReadStamps(view.epoch, tuple(paths))
-        answers = await every(view.call(nodes[name], request) for name in sorted(holders & usable)[:2])
+        asked = sorted(holders & usable)[:2]
+        stand_ins = sorted(usable - holders)[: 2 - len(asked)] if holders == set(inputs.seen_on) else []
+        answers = await every(view.call(nodes[name], request) for name in asked + stand_ins)
         if len(answers) < (1 if len(holders) == 1 else 2) or answers[0] != answers[-1]:
             return {}
-        return dict(zip(paths, answers[0], strict=False))
+        return {path: stamp for path, stamp in zip(paths, answers[0], strict=False) if stamp or not stand_ins}
 
     found = await every(stamps(*each) for each in held.items())
     now = {path: stamp for each in found for path, stamp in each.items()}
