@@ -102,9 +102,7 @@ def main() -> None:
     parser.add_argument("cluster")
     parser.add_argument("taps", type=Path)
     parser.add_argument("results", type=Path)
-    parser.add_argument(
-        "steps", nargs="+", choices=STEPS
-    )
+    parser.add_argument("steps", nargs="+", choices=STEPS)
     parser.add_argument("--command", type=shlex.split, default="elastic-cp")
     parser.add_argument("--timeout", type=float, default=240, help="seconds for each command")
     args = parser.parse_args()

@@ -9,16 +9,20 @@ from elastic_cp.protocol.changes import later_versions, lists
 from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
+from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.records import JobRecord, State
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.tasks import Signal, every, first, now
 from elastic_cp.protocol.epochs.durability import NewFiles
 from elastic_cp.protocol.epochs.view import QUEUE_PHASE, JobWriter, Recover, Superseded, View
+from elastic_cp.protocol.storage.messages import AwaitCopies
 
 LOOK_EVERY_S = 0.25
 QUEUE_STALLS_AFTER_S = 3.0
 """The recovery of a job ahead is no stall of those that wait for it."""
 REMEMBERED_CHANGES = 64
+SPARE_COPIES_S, LAGGING_COPIES_S = 10.0, 1.0
+"""How long a commit waits for third copies: in all, and at least for those that lag behind the others."""
 
 
 async def await_turn(registry: Registry, writer: JobWriter) -> None:
@@ -53,8 +57,8 @@ async def change_ahead(registry: Registry, record: JobRecord) -> JobRecord | Non
         return None
     dataset = await registry.dataset(name)
     holder = dataset.claimed_by.job if dataset and dataset.claimed_by else None
-    first = holder if holder in rivals else rivals[0]
-    return None if first == record.id else jobs[first]
+    ahead = holder if holder in rivals else rivals[0]
+    return None if ahead == record.id else jobs[ahead]
 
 
 def without_room(change: Change, reason: str) -> str:
@@ -93,6 +97,22 @@ async def claim(view: View, name: str) -> DatasetRecord:
         )
 
     return await view.cluster.registry.update_dataset(name, change)
+
+
+async def await_third_copies(view: View, folder: str) -> None:
+    """Once half of the nodes have theirs, the rest get as long again. The repair makes any that lack then."""
+    began, answered, changed = now(), [], Signal()
+
+    async def wait_for(address: str) -> None:
+        answered.append(await ask(view.down, address, AwaitCopies((folder,)), SPARE_COPIES_S))
+        changed.notify()
+
+    async def lose_patience() -> list[None]:
+        await changed.until(lambda: 2 * len(answered) >= len(view.workers))
+        await asyncio.sleep(max(LAGGING_COPIES_S, now() - began))
+        return []
+
+    await first(every(wait_for(node.address) for node in view.workers), lose_patience())
 
 
 async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:

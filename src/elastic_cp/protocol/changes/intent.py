@@ -1,0 +1,138 @@
+"""What a change is to do, as it is known before any row is read. Each epoch works that out anew."""
+
+from dataclasses import dataclass, field
+from datetime import date
+from functools import partial
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import (
+    add_steps,
+    dropped_days,
+    erase_steps,
+    file_order,
+    files_read_again,
+    late_options,
+    lists,
+    receipts,
+    row_identity,
+    undone,
+    unload_guard,
+)
+from elastic_cp.protocol.changes import notes as notes_of
+from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.storage import saved_records
+from elastic_cp.protocol.windows.versions import as_said, complete_options, existing
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.stored import filter_erasure, precedence, schemas
+from elastic_cp.tensor.stored.columns import week_of
+
+
+@dataclass
+class Intent:
+    view: View
+    change: Change
+    claimed: DatasetRecord
+    dataset: DatasetRecord
+    """The claimed record, with what the change declares."""
+    stored_notes: Notes = field(default_factory=Notes)
+    notes: Notes = field(default_factory=Notes)
+    """The stored ones, with the change's erasures, and with its files where an add has found them."""
+    inputs: Inputs | None = None
+    """The files to read, if there are any."""
+
+    @property
+    def kept(self) -> DatasetRecord:
+        """The dataset without the week that the change unloads."""
+        if (day := self.change.unloads) is None:
+            return self.dataset
+        return files_read_again.without_week(self.dataset, int(week_of(day_of(day))), self.notes.added)
+
+    @property
+    def guards_overlaps(self) -> bool:
+        return not (self.view.spec.options.allow_overlap or self.dataset.equal_rows_are_usual)
+
+    @property
+    def repeats_erasures(self) -> bool:
+        """Whether the leader has submitted it, for the erasures that a restore has undone."""
+        return undone.REPEATS_NOTE in self.view.spec.notes
+
+    async def options_after(self, columns: Schema) -> lists.Kept:
+        planned = dropped_days.planned(self.dataset, self.change, self.view.spec.options, columns)
+        return await lists.kept(self.view, self.dataset, *planned, self.notes.erased)
+
+    async def needs_a_version(self) -> bool:
+        """False for a change that is repeated."""
+        change, claimed = self.change, self.claimed
+        if self.inputs or self.kept is not claimed or (change.clears and claimed.has_tombstoned_rows):
+            return True
+        if change.before and (claimed.before is None or change.before > claimed.before):
+            return True
+        if change.erases and self.notes.erased != self.stored_notes.erased:
+            return True
+        if claimed.schema and (await self.options_after(claimed.schema)).adds_facts:
+            return True
+        return await self.view.cluster.host.threads.compute(self._have_files_changed)
+
+    def _have_files_changed(self) -> bool:
+        """Only with a key do their paths matter. A trimmed file could not be recognized once it has moved."""
+        has_key = bool(self.view.spec.options.key)
+        return any(
+            old.digest != new.digest if (old.path, old.place) == (new.path, new.place) else has_key
+            for old, new in zip(self.stored_notes.added, self.notes.added, strict=True)
+        )
+
+
+async def of(view: View, change: Change, claimed: DatasetRecord) -> Intent:
+    """Reads the dataset's notes, lists an add's files, and refuses what can be refused without their rows."""
+    if undone.REPEATS_NOTE in view.spec.notes:  # It takes its digests from this dataset's receipts.
+        change = replace(change, salt=claimed.salt)
+    claimed = await lists.opened(view, claimed)
+    is_reopened = dropped_days.is_reopened(
+        claimed, change, date.fromtimestamp(view.cluster.host.wall_clock())
+    )
+    needs_files = bool(view.spec.inputs or change.unloads or view.spec.options.dated_by or is_reopened)
+    notes = await notes_of.load(view, claimed, needs_files=needs_files)
+    own = Intent(view, change, claimed, claimed, notes, notes)
+    if is_reopened:  # Its files are read again when they are next added.
+        own.dataset, own.notes = dropped_days.without_rows(claimed), replace(notes, added=())
+    await (_plan_add(own) if view.spec.inputs else _plan_erasure(own))
+    dataset = own.dataset
+    columns = own.inputs.schema if own.inputs else existing(dataset.name, dataset)[1].schema
+    dropped_days.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
+    if not (own.inputs or is_reopened or view.spec.options.dated_by):
+        dropped_days.check_before_writing(dataset, change)
+    await unload_guard.refuse_a_loss(view, dataset, own.kept, own.notes.added)
+    if change.unloads:
+        own.dataset = await unload_guard.without_missing(view, dataset)
+    return own
+
+
+async def _plan_add(own: Intent) -> None:
+    view, dataset = own.view, own.dataset
+    given = await view.cluster.host.threads.compute(
+        lambda: filter_erasure.without(as_said(view), dataset.options.unlisted, dataset.salt)
+    )
+    options = precedence.options_of_add(dataset.name, given, dataset.options, dataset.schema)
+    own.dataset = row_identity.as_told(dataset, own.change, options)
+    await complete_options(view, options)
+    await late_options.refuse(view, own.dataset)
+    own.dataset = file_order.as_told(own.dataset, own.notes, own.change, options)
+    own.inputs, own.notes = await add_steps.planned(view, own.dataset, own.notes)
+
+
+async def _plan_erasure(own: Intent) -> None:
+    """Of any change without files. One that erases nothing keeps the digests as they are."""
+    view, dataset, compute = own.view, own.dataset, own.view.cluster.host.threads.compute
+    existing(dataset.name, dataset)
+    erased = await compute(lambda: erase_steps.erased_after(own.notes.erased, dataset, own.change))
+    if own.repeats_erasures:
+        listings = await saved_records.list_disks(view.down, view.cluster.members, dataset.id)
+        found = await undone.find(view.cluster, dataset, listings)
+        view.spec = replace(view.spec, options=replace(view.spec.options, unlisted=found.unlisted))
+        erased = await compute(partial(receipts.joined, erased, found.erased))
+    own.notes = replace(own.notes, erased=erased)

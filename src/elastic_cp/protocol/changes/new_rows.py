@@ -1,0 +1,68 @@
+"""An add's rows: bringing them to the nodes of their ranges, and refusing what a fit of all files would."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import add_steps, file_checks, file_order, overlaps, spellings
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes.intent import Intent
+from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.listing.readers import check_readers
+from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
+from elastic_cp.tensor.input.formats.lines import codec_of
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.repeats.counts import Equals
+from elastic_cp.tensor.source import BY_ADD
+from elastic_cp.tensor.stored import facts
+from elastic_cp.tensor.stored.range_rewrite import Plan
+
+
+async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
+    """Shuffles the rows with all their seconds. Returns the ranges, and a note of each file that was read."""
+    view, dataset = intent.view, intent.dataset
+    inputs = replace(inputs, schema=facts.with_precision(inputs.schema, by_minute=False))
+    view.writer.enter("survey")
+    await check_readers(view, inputs.sources)
+    resumed = grid_choice.resume(view, inputs)
+    grid, vocabularies = (resumed, {}) if resumed else await add_steps.place(view, dataset, inputs)
+    view.writer.enter("shuffle")
+    earlier, sources = row_checks.earlier_receipts(view, grid), shuffle_steps.in_order(inputs)
+    packed = [own for own in sources if codec_of(own.file.path)] if inputs.schema.key else []
+    _, (digests, plain) = await both(
+        shuffle_steps.shuffle(view, inputs, grid, range(grid.blocks), vocabularies),
+        both(file_checks.digests(view, sources), file_checks.unpacked_digests(view, packed)),
+    )
+    await row_checks.require_one_state(view, inputs, earlier)
+    is_table, is_by_add = "from_memory" in view.spec.notes, view.spec.options.order == BY_ADD
+
+    def noted() -> list[Added]:
+        read = (
+            Added(file, digests[file.path], file.path, is_table, is_by_add, plain_digest=plain.get(file.path))
+            for file in (own.file for own in sources)
+        )
+        return [file_order.as_added(dataset, intent.notes, own) for own in read]
+
+    return grid, await view.cluster.host.threads.compute(noted)
+
+
+async def judge(
+    intent: Intent, inputs: Inputs, new: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]
+) -> None:
+    """Refuses repeats, overlaps and second spellings. `new` is the next version, whose files are written."""
+    view, options, earlier = intent.view, intent.view.spec.options, intent.notes.added
+    counts, seen = [reply.counts for reply in replies], replies[0].unsent.seen
+    if not intent.dataset.exists:  # Later files need not have the labels again.
+        options.require_matches(seen, has_entries=any(own.rows_by_day for own in counts))
+        options.require_lists_used(seen)
+    if inputs.schema.key or not new.equal_rows_are_usual:
+        equals = Equals.total([own.equals for own in counts])
+        await row_checks.refuse_repeats(view, inputs, equals, replies[0].unsent, no_key=new.no_key)
+    if not inputs.schema.key and intent.guards_overlaps:  # Merged files meet the new rows in any case.
+        await view.cluster.host.threads.compute(
+            lambda: overlaps.refuse_stored_rows(new.name, inputs, earlier, counts)
+        )
+    await spellings.refuse_two_spellings(view, intent.dataset, new, plan, inputs, earlier)

@@ -1,0 +1,225 @@
+"""Writes a dataset's next version: its files of tiles, its record and its notes. Nothing is committed yet."""
+
+import itertools
+import secrets
+from collections import Counter
+from collections.abc import Sequence
+from datetime import date
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import (
+    add_steps,
+    dropped_days,
+    erase_steps,
+    file_order,
+    files_read_again,
+    lists,
+    lost_files,
+    new_rows,
+    spellings,
+    tombstones,
+    write_steps,
+)
+from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes import notes as notes_of
+from elastic_cp.protocol.changes.intent import Intent
+from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized, TileFile
+from elastic_cp.protocol.load import grid_choice, shuffle_steps
+from elastic_cp.protocol.windows import ranges
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.labelling import filtered_users
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.source import Numerals, Schema, Seen
+from elastic_cp.tensor.stored import erasures, schemas, unstored
+from elastic_cp.tensor.stored.columns import stored_form
+from elastic_cp.tensor.stored.contests import Outcome
+from elastic_cp.tensor.stored.range_rewrite import Counts, Plan
+
+
+class NextVersion(NamedTuple):
+    record: DatasetRecord
+    changed: Changed
+
+
+class _Written(NamedTuple):
+    """What the nodes have written, and by which plan."""
+
+    columns: Schema
+    before: date | None
+    plan: Plan
+    added: list[Added]
+    """The input files that are new."""
+    files: list[TileFile]
+    lost: lost_files.Written
+    replies: list[m.Rewritten]
+    labels_absent: int
+
+    @property
+    def counts(self) -> list[Counts]:
+        return [reply.counts for reply in self.replies]
+
+
+async def write(intent: Intent, begun: Changed) -> NextVersion:
+    """Raises InputError if the rows that it has read are refused."""
+    view, dataset, inputs, notes = intent.view, intent.dataset, intent.inputs, intent.notes
+    compute, written = view.cluster.host.threads.compute, await _write_files(intent)
+    days_dropped = 0
+    if inputs or (intent.change.before and dataset.before == intent.claimed.before):
+        gains = [own.rows_by_day for own in written.counts]
+        days_dropped = dropped_days.check(dataset, intent.change, written.columns, gains)
+    new = await _record(intent, written)
+    outcome = await compute(lambda: Outcome.total([own.contests for own in written.counts]))
+    if inputs:
+        await new_rows.judge(intent, inputs, new, written.plan, written.replies)
+        files = [*notes.added, *written.added]
+        await file_order.refuse_doubts(view, dataset, inputs, files, len(notes.added), outcome)
+        new = files_read_again.without_refilled(new)
+
+    view.writer.enter("save")
+    if notes.added or written.added:
+        notes = await compute(lambda: _notes(intent, written, outcome))
+    new = await notes_of.saved_in(view, new, notes, intent.stored_notes)
+    changed = replace(_counted(intent, written, new, begun), days_dropped=days_dropped)
+    if intent.change.dry_run:
+        return NextVersion(intent.claimed, replace(changed, version=dataset.version))
+    new = erase_steps.with_rows_counted(dataset, new, intent.change, changed)
+    return NextVersion(await lists.saved(view, intent.claimed, new), changed)
+
+
+async def _write_files(intent: Intent) -> _Written:
+    view, dataset, change, inputs = intent.view, intent.dataset, intent.change, intent.inputs
+    listed = dataset.options.unknown
+    columns = schemas.as_stored(inputs.schema, dataset.schema, listed) if inputs else dataset.schema
+    assert columns is not None
+    columns, before = dropped_days.planned(dataset, change, view.spec.options, columns)
+    await ranges.find(view, dataset.current_files())
+    if inputs:
+        grid, read = await new_rows.gather(intent, inputs)
+    else:
+        grid = grid_choice.place_ranges(view, columns, dataset.long_mode, dataset.tile_files, dataset.rows)
+        read = []
+        view.go_on("loading")
+
+    view.writer.enter("build")
+    kept = intent.kept
+    plan, added = await view.cluster.host.threads.compute(lambda: _plan(intent, columns, grid, before, read))
+    with_erased, absent = await write_steps.find_erased(view, kept, plan, change)
+    with_erased, to_tombstone = await tombstones.chosen(view, kept, change, with_erased)
+    files, lost, replies = await write_steps.write(
+        view,
+        kept,
+        plan,
+        with_erased=with_erased,
+        matches=bool(inputs and (columns.key or intent.guards_overlaps)),
+        tombstoned=to_tombstone,
+        erases=bool(change.erases),
+    )
+    return _Written(columns, before, plan, added, files, lost, replies, absent)
+
+
+def _plan(
+    intent: Intent, columns: Schema, grid: Grid, before: date | None, read: Sequence[Added]
+) -> tuple[Plan, list[Added]]:
+    """With those of the files that were `read` which are new."""
+    dataset, inputs, notes = intent.dataset, intent.inputs, intent.notes
+    known, fresh = ((inputs and inputs.recognized) or Recognized()).again, itertools.count(len(notes.added))
+    numbers = [known[own.path] if own.path in known else next(fresh) for own in read]
+    added = [own for own in read if own.path not in known]
+    files, file_of_piece = [*notes.added, *added], add_steps.file_of_piece(inputs, numbers)
+    rows, has_contests = shuffle_steps.rows_of(inputs) if inputs else 0, inputs and columns.key
+    plan = Plan(
+        stored_form(columns, grid.slice_mode, grid.blocks, len(file_of_piece), rows),
+        file_of_piece,
+        file_order.ranks(files) if columns.key else None,
+        day_of(before) if before else None,
+        notes.erased,
+        dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
+        files_read_again.weeks_to_store(dataset, known.values()),
+        reverts=dataset.reverts,
+        unhashed=file_order.unhashed(dataset, notes, intent.change, files, before) if has_contests else None,
+    )
+    return plan, added
+
+
+async def _record(intent: Intent, written: _Written) -> DatasetRecord:
+    """That of the next version, but for its notes and its lists."""
+    view, dataset, kept, erases = intent.view, intent.dataset, intent.kept, intent.change.erases
+    columns, plan, read = written.columns, written.plan, written.replies[0].unsent.seen
+    seen = dataset.seen | Seen(numerals=read.numerals) | _former_integers(dataset.schema, columns)
+    if (
+        intent.inputs
+        and dataset.exists
+        and not (intent.notes.has_all_facts or view.spec.options.exact_labels)
+    ):
+        seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(written.files)), plan.form)
+    dropped_from = max(own.dropped_from for own in written.counts)
+    new = replace(
+        files_read_again.after(kept, plan.again.keys(), plan.first_day, dropped_from),
+        schema=_with_clocks(columns, dataset.schema, written.counts),
+        long_mode=plan.form.grid.slice_mode,
+        options=(await intent.options_after(columns)).options,
+        seen=seen | Seen(users=filtered_users.for_a_dataset(read.users)),
+        tile_files=tuple(written.files),
+        lost_files=written.lost.files,
+        sample=None,
+        salt=plan.salt,
+        rows_by_day=write_steps.rows_by_day(kept, plan, written.replies),
+        before=written.before,
+        erased_in=dataset.version + 1 if erases else dataset.erased_in,
+        erased_by=view.epoch.job if erases else dataset.erased_by,
+    )
+    if intent.repeats_erasures and dataset.is_unconfirmed:  # That version is still the restore's.
+        new = replace(new, restored_in=dataset.version + 1)
+    days = plan.first_day, max(new.rows_by_day, default=0)
+    counted = unstored.after(dataset.unstored, read.counts, *days, has_reread=bool(plan.again))
+    refiles = dropped_days.refiles(dataset, columns)
+    unhashed = lost_files.unhashed_before(dataset, new, plan, written.lost.forgotten, refiles=refiles)
+    return lists.with_dates_left_out(replace(new, noted_unstored=counted, noted_unhashed=unhashed), read)
+
+
+def _notes(intent: Intent, written: _Written, outcome: Outcome) -> Notes:
+    notes, counts, rows = intent.notes, written.counts, Counter[int]()
+    for own in counts:
+        rows.update(own.rows_written)
+    files = file_order.with_outcome([*notes.added, *written.added], len(notes.added), outcome, rows)
+    weeks = {pair for own in counts for pair in own.weeks_of_files}
+    if intent.inputs:
+        days = (day for own in counts for day in own.rows_by_day)
+        notes = replace(file_order.noted(notes, outcome, days), has_all_facts=True)
+    return replace(notes, added=files_read_again.with_weeks(files, weeks))
+
+
+def _counted(intent: Intent, written: _Written, new: DatasetRecord, begun: Changed) -> Changed:
+    counts = written.counts
+    superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
+    rows_read = written.replies[0].rows_read - sum(own.passed_over for own in counts)
+    return replace(
+        begun,
+        version=intent.dataset.version + 1,
+        files_added=len(written.added) + sum(map(bool, written.plan.again.values())),
+        rows_read=rows_read,
+        superseded=superseded,
+        dropped=intent.claimed.rows + rows_read - superseded - erased - new.rows,
+        erased=erased,
+        labels_absent=written.labels_absent,
+        rows=new.rows,
+    )
+
+
+def _former_integers(earlier: Schema | None, columns: Schema) -> Seen:
+    """Readers report nothing of integers, which may have one digit."""
+    pairs = zip((earlier or columns).modes, columns.modes, strict=True)
+    return Seen(numerals=frozenset(Numerals(new.name, 1) for old, new in pairs if old.kind != new.kind))
+
+
+def _with_clocks(columns: Schema, earlier: Schema | None, counts: Sequence[Counts]) -> Schema:
+    """Marks the columns of times that have never had a time of day."""
+    timed = {name for own in counts for name in own.timed}
+    timed.update(mode.name for mode in (earlier.modes if earlier else ()) if not mode.whole_days)
+    modes = (
+        replace(mode, whole_days=bool(mode.time_part) and mode.name not in timed) for mode in columns.modes
+    )
+    return replace(columns, modes=tuple(modes))
