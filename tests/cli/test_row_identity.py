@@ -6,7 +6,7 @@ import random
 import pytest
 
 from elastic_cp import InputError
-from elastic_cp.protocol.changes.overlaps import Overlap, overlap_among
+from elastic_cp.protocol.changes.verdicts.overlaps import Overlap, overlap_among
 from elastic_cp.tensor.input import batch_reader, files
 from elastic_cp.tensor.repeats.row_ids import possible_ids, variety_of
 from elastic_cp.tensor.source import InputOptions

@@ -11,7 +11,7 @@ from elastic_cp.errors import ElasticError
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import dataset_states
-from elastic_cp.protocol.changes.undone import REPEATS_NOTE
+from elastic_cp.protocol.changes.removal.undone import REPEATS_NOTE
 from elastic_cp.protocol.core.datasets import Change
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.days.calendar import day_of

@@ -6,7 +6,7 @@ from datetime import date
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.datasets import delete_dataset
-from elastic_cp.protocol.changes import file_order, identity
+from elastic_cp.protocol.changes.add import file_order, identity
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Source

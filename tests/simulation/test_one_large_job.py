@@ -2,7 +2,8 @@
 
 import asyncio
 
-from elastic_cp.protocol.changes import add_steps, claims
+from elastic_cp.protocol.changes import claims
+from elastic_cp.protocol.changes.add import add_steps
 from elastic_cp.protocol.changes.change_epoch import Changing
 from elastic_cp.protocol.epochs.view import Recover
 from elastic_cp.protocol.jobs.coordinator import Coordinator

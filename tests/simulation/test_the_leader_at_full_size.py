@@ -13,7 +13,8 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol import node
-from elastic_cp.protocol.changes import add_steps, rewriter
+from elastic_cp.protocol.changes import rewriter
+from elastic_cp.protocol.changes.add import add_steps
 from elastic_cp.protocol.core import bounds, stored_format
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.jobs import rebalancer

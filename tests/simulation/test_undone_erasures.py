@@ -11,7 +11,7 @@ from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.windows import find_window
-from elastic_cp.protocol.changes import receipts
+from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.core import loss_consent
 from elastic_cp.protocol.core.datasets import Change
 from tests.simulation import users

@@ -8,8 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.paging.pool import Pool
-from elastic_cp.protocol.changes import file_order, files_read_again, write_steps
 from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes import write_steps
+from elastic_cp.protocol.changes.add import file_order, files_read_again
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core import codec, stored_format

@@ -14,16 +14,11 @@ from elastic_cp.protocol.access.shard_renderer import Render, Renderer
 from elastic_cp.protocol.access.summing import SumBy, Summer
 from elastic_cp.protocol.assignment import messages as reassigning
 from elastic_cp.protocol.assignment import momentum, range_transfer
-from elastic_cp.protocol.changes import (
-    changed_files,
-    cut_times,
-    late_options,
-    lost_zeros,
-    receipts,
-    speller,
-)
 from elastic_cp.protocol.changes import messages as changes
+from elastic_cp.protocol.changes.add import changed_files
+from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.changes.rewriter import Rewriting
+from elastic_cp.protocol.changes.verdicts import cut_times, late_options, lost_zeros, speller
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, TryPath, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable

@@ -2,9 +2,10 @@
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import claims, intent, next_version, receipts
+from elastic_cp.protocol.changes import claims, intent, next_version
 from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.next_version import NextVersion
+from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs.view import Recover, View

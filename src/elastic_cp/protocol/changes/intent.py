@@ -6,21 +6,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import (
-    add_steps,
-    dropped_days,
-    erase_steps,
-    file_order,
-    files_read_again,
-    late_options,
-    lists,
-    receipts,
-    row_identity,
-    undone,
-    unload_guard,
-)
+from elastic_cp.protocol.changes import lists
 from elastic_cp.protocol.changes import notes as notes_of
+from elastic_cp.protocol.changes.add import add_steps, file_order, files_read_again, row_identity
 from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.changes.removal import dropped_days, erase_steps, receipts, undone, unload_guard
+from elastic_cp.protocol.changes.verdicts import late_options
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.view import View

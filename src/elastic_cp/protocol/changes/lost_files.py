@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.changes.tombstones import STEPS
+from elastic_cp.protocol.changes.removal.tombstones import STEPS
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named, Stored

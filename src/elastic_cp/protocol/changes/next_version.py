@@ -9,23 +9,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import (
-    add_steps,
-    dropped_days,
-    erase_steps,
-    file_order,
-    files_read_again,
-    lists,
-    lost_files,
-    new_rows,
-    spellings,
-    tombstones,
-    write_steps,
-)
+from elastic_cp.protocol.changes import lists, lost_files, write_steps
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes import notes as notes_of
+from elastic_cp.protocol.changes.add import add_steps, file_order, files_read_again, new_rows
 from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.notes import Added, Notes
+from elastic_cp.protocol.changes.removal import dropped_days, erase_steps, tombstones
+from elastic_cp.protocol.changes.verdicts import spellings
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized, TileFile
 from elastic_cp.protocol.load import grid_choice, shuffle_steps
 from elastic_cp.protocol.windows import ranges

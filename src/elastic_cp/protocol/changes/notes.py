@@ -3,8 +3,8 @@
 import msgspec
 from msgspec.structs import force_setattr, replace
 
-from elastic_cp.protocol.changes import erased_folders
 from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes.add import erased_folders
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.stored import Named

@@ -5,8 +5,9 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import compaction, dropped_days, erase_steps, lost_files
+from elastic_cp.protocol.changes import compaction, lost_files
 from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes.removal import dropped_days, erase_steps
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import every

@@ -5,8 +5,8 @@ import contextlib
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 
-from elastic_cp.protocol.changes import late_options
 from elastic_cp.protocol.changes.change_epoch import Changing
+from elastic_cp.protocol.changes.verdicts import late_options
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, State
 from elastic_cp.protocol.core.tasks import now

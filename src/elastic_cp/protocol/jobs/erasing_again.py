@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import receipts, undone
+from elastic_cp.protocol.changes.removal import receipts, undone
 from elastic_cp.protocol.core.backup_folders import RECEIPTS
 from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.datasets import PREFIX, Change, DatasetRecord, awaiting_reopen

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.changes import tombstones
+from elastic_cp.protocol.changes.removal import tombstones
 from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.job_ids import new_job_id

@@ -15,9 +15,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import changed_files, file_checks, file_order
+from elastic_cp.protocol.changes.add import changed_files, file_checks, file_order
+from elastic_cp.protocol.changes.add.paths import moved
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.changes.paths import moved
 from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.epochs.view import View

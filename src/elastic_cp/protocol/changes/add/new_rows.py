@@ -4,10 +4,11 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import add_steps, file_checks, file_order, overlaps, spellings
 from elastic_cp.protocol.changes import messages as m
+from elastic_cp.protocol.changes.add import add_steps, file_checks, file_order
 from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes.verdicts import overlaps, spellings
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.tasks import both

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import erased_folders, files_read_again, identity, row_identity, spellings
+from elastic_cp.protocol.changes.add import erased_folders, files_read_again, identity, row_identity
 from elastic_cp.protocol.changes.notes import Notes
+from elastic_cp.protocol.changes.verdicts import spellings
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs import job_lists

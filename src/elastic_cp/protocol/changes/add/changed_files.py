@@ -15,9 +15,9 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import file_order, files_read_again
+from elastic_cp.protocol.changes.add import file_order, files_read_again
 from elastic_cp.protocol.changes.notes import Notes
-from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges, stored_steps
+from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges, stored_steps
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Source

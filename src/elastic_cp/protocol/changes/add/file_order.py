@@ -18,9 +18,9 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes import file_checks
+from elastic_cp.protocol.changes.add import file_checks
+from elastic_cp.protocol.changes.add.paths import feed_of, named_by
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.changes.paths import feed_of, named_by
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.view import View, some

@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.speller import SearchSpellings, Sought, labels_by_row, merged
-from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges
+from elastic_cp.protocol.changes.verdicts.speller import SearchSpellings, Sought, labels_by_row, merged
+from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Inputs

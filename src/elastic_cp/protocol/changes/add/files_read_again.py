@@ -13,9 +13,9 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import file_order
+from elastic_cp.protocol.changes.add import file_order
+from elastic_cp.protocol.changes.add.paths import feed_of, named_by
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.changes.paths import feed_of, named_by
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.source import BY_ADD, InputOptions

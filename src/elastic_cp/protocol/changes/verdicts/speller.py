@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes.stored_ranges import OfRange, stored_steps
+from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, stored_steps
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.handouts import Handout, received

@@ -6,8 +6,8 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import receipts
-from elastic_cp.protocol.changes.receipts import Stem
+from elastic_cp.protocol.changes.removal import receipts
+from elastic_cp.protocol.changes.removal.receipts import Stem
 from elastic_cp.protocol.core.backup_folders import MEANT
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import Cluster

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges, stored_steps
+from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges, stored_steps
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Inputs

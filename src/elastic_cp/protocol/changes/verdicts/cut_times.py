@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.speller import merged, stored_cells
-from elastic_cp.protocol.changes.stored_ranges import OfRange, ask_ranges
+from elastic_cp.protocol.changes.verdicts.speller import merged, stored_cells
+from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Inputs

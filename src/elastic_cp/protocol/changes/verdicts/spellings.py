@@ -7,10 +7,16 @@ from functools import partial
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes import cut_times, lost_zeros
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.speller import FindPaddedHours, SearchSpellings, ShowSigns, Sought, merged
-from elastic_cp.protocol.changes.stored_ranges import ask_ranges
+from elastic_cp.protocol.changes.verdicts import cut_times, lost_zeros
+from elastic_cp.protocol.changes.verdicts.speller import (
+    FindPaddedHours,
+    SearchSpellings,
+    ShowSigns,
+    Sought,
+    merged,
+)
+from elastic_cp.protocol.changes.verdicts.stored_ranges import ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Inputs
