@@ -11,7 +11,7 @@ import itertools
 import multiprocessing
 import os
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
@@ -20,10 +20,14 @@ import pandas as pd
 
 from elastic_cp.client.changes.comparison import Comparison, compare
 from elastic_cp.client.changes.period import Counts, Period
+from elastic_cp.model.block import Block
 from elastic_cp.synthetic.lines import Lines
 from elastic_cp.synthetic.neighbourhoods import Neighbourhoods
 from elastic_cp.synthetic.standin import StandIn
 from elastic_cp.synthetic.weeks import Week
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.sums.busiest import busiest_in
+from elastic_cp.tensor.sums.tables import WHOLE_INPUT, Busiest
 
 MONDAY = datetime.date(2025, 3, 3)
 WEEKDAYS = np.array([1, 1, 1, 1, 1, 0.6, 0.4]) / 6
@@ -84,6 +88,7 @@ FEEDS = {
     "stations vary 1% a week": Feed(by_week=0.01),
     "stations vary unevenly": Feed(by_day=0.02, by_week=0.01, uneven=0.5),
     "fares vary 1% a week": Feed(fares_by_week=0.01),
+    "fares vary 3% a week": Feed(fares_by_week=0.03),
     "weather of 3% a day": Feed(weather=0.03),
 }
 
@@ -123,12 +128,24 @@ def drawn(feed: Feed, weeks: int, random: np.random.Generator, axis: int, change
 
 
 def both_tables(
-    cells: np.ndarray, squares: np.ndarray | None = None, **period: datetime.date
+    cells: np.ndarray,
+    squares: np.ndarray | None = None,
+    busiest: Busiest | None = None,
+    **period: datetime.date,
 ) -> list[Comparison]:
     """By the first axis and by the second, which has fewer labels."""
     first, second = (
         counts_of(cells.sum(own), squares=None if squares is None else squares.sum(own)) for own in (1, 0)
     )
+    if busiest:
+        first, second = (
+            replace(
+                own,
+                busiest=np.array([busiest[axis].get(str(label), 0.0) for label in own.labels]),
+                busiest_card=busiest[WHOLE_INPUT][WHOLE_INPUT],
+            )
+            for own, axis in ((first, "station"), (second, "fare"))
+        )
     finer = compare(first, tables=TABLES, **period)
     return [finer, compare(second, tables=TABLES, finer=finer, **period)]
 
@@ -145,15 +162,29 @@ def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
 def riders(kind: type[Week], earlier: int, seed: int, trials: int) -> Tally:
     """Weeks of `generate`, in which a tenth of the riders is replaced. They are slow, so fewer are tried."""
     tally = Tally()
-    for trial in range(trials // 10):
-        cells = np.zeros((60, 10, 7 * earlier + 7))
+    for trial in range(trials // 4):
+        cells, rows = np.zeros((60, 10, 7 * earlier + 7)), []
         for number in range(earlier + 1):
             week = kind(2000, 60, seed + trial, number)
             for day, cohort in itertools.product(range(7), range(week.cohorts)):
                 taps = week.draw(day, cohort)
                 np.add.at(cells, (taps["station"], taps["fare"], 7 * number + day), taps["count"])
-        tally.unchanged(*both_tables(cells))
+                rows.append([taps[name] for name in ("rider", "station", "fare", "count")])
+        tally.unchanged(*both_tables(cells, busiest=busiest_of(*np.concatenate(rows, axis=1), cells.shape)))
     return tally
+
+
+def busiest_of(
+    rider: np.ndarray, station: np.ndarray, fare: np.ndarray, count: np.ndarray, shape: tuple[int, ...]
+) -> Busiest:
+    """What a fit of these rows would record of its very busy cards."""
+    order, (_, slices, lengths) = np.argsort(rider), np.unique(rider, return_inverse=True, return_counts=True)
+    indices, sizes = np.column_stack([station, fare])[order], (len(lengths), *shape[:2])
+    block = Block(sizes, 0, np.append(0, np.cumsum(lengths)), indices, count[order])
+    labels = [Labels(np.arange(size)) for size in sizes]
+    return busiest_in(
+        block, labels, np.bincount(slices, count), len(rider), {"station": 1, "fare": 2}, shape[2]
+    )
 
 
 def bikes(folder: Path) -> np.ndarray:
@@ -199,7 +230,7 @@ def moved(cells: np.ndarray, earlier: int, change: float, seed: int, trials: int
 def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], Tally]]]:
     if kind == "generated":
         for name, feed in FEEDS.items():
-            yield from ((f"{name}, {weeks} earlier", partial(generated, feed, weeks)) for weeks in (7, 1))
+            yield from ((f"{name}, {weeks} earlier", partial(generated, feed, weeks)) for weeks in (7, 2, 1))
         for own in (StandIn, Neighbourhoods, Lines):
             yield from ((f"{own.__name__}, {weeks} earlier", partial(riders, own, weeks)) for weeks in (7, 1))
         return

@@ -79,6 +79,29 @@ def test_new_cards_without_habits_are_no_growth_of_any_component(cluster, earlie
     assert listed(changes(earlier, pd.concat([taps, thin]), by="component", cluster=cluster)).keys() == {None}
 
 
+@pytest.mark.parametrize("is_window", [False, True])
+def test_a_very_busy_card_that_comes_or_goes_is_not_listed_and_a_closure_beside_it_is(
+    cluster, tmp_path, is_window
+):
+    def with_card(number, station):
+        taps = week(number)
+        return pd.concat([taps, taps.sample(4000, random_state=0).assign(card=f"X{number}", station=station)])
+
+    first = fit(before := with_card(0, "Stop 04"), 3, modes=MODES, cluster=cluster)
+    after = with_card(1, "Stop 05").query("station != 'Stop 07'")
+    result = fit(pd.concat([before] * is_window + [after]), warm_start=first, cluster=cluster)
+    for own in (result, result.strip(tmp_path / "copy")):
+        assert listed(changes(own, by="station")) == {"Stop 07": -1}
+
+
+def test_a_card_that_stands_for_many_riders_hides_no_change(cluster):
+    before, after = (own.assign(card=own.card.mask(own.index % 4 == 0, "cash")) for own in map(week, (0, 1)))
+    result = fit(
+        pd.concat([before, thinned(after, after.station == BUSIEST)]), 3, modes=MODES, cluster=cluster
+    )
+    assert listed(changes(result, by="station")).keys() == {BUSIEST}
+
+
 def test_days_and_hours_have_the_results_labels(cluster, earlier):
     rows = Outage(None, at(23, 8), at(23, 10)).taken_from(week(3))
     result = fit(rows, warm_start=earlier, cluster=cluster)

@@ -62,7 +62,8 @@ def test_the_figures_are_the_newest_weeks_sum_and_the_mean_of_the_weeks_before()
 @pytest.mark.parametrize("sizes", [STATIONS, FARES, FARES[:3], FARES[:2], [500_000, 30], [9000]])
 def test_the_largest_label_is_listed_alone_and_is_no_shared_shift(sizes, weeks):
     found = compare(counts_of(sums_of(sizes, weeks, changed(len(sizes), {0: 0.7}))))
-    assert listed(found) == {0} and found.total.listed and not found.shared
+    assert listed(found) == {0} and not found.shared
+    assert found.total.listed == (weeks == 8 or found.total.change < -0.1)
     assert found.low[0] < -0.3 < found.high[0]
 
 
@@ -158,8 +159,10 @@ def test_few_labels_vary_as_a_finer_modes_do_while_there_is_one_earlier_week():
         rates = np.outer(STATIONS, [6, 3, 1])[..., None] * random.lognormal(0, 0.04, (40, 3, 2))
         cells = random.poisson(rates[..., None] * SHAPE).reshape(40, 3, 14).astype(float)
         stations, total = compare(counts_of(cells.sum(axis=1))), counts_of(cells.sum(axis=(0, 1))[None])
-        alone += compare(total).total.listed
-        beside += compare(total, finer=stations).total.listed
+        one, other = compare(total).total, compare(total, finer=stations).total
+        alone += not one.low < 0 < one.high
+        beside += not other.low < 0 < other.high
+        assert not other.listed
     assert alone >= 10 and beside <= 1
     cells[:, 2, 7:] *= 0.7
     assert listed(compare(counts_of(cells.sum(axis=0)), finer=stations)) == {2}
@@ -168,6 +171,28 @@ def test_few_labels_vary_as_a_finer_modes_do_while_there_is_one_earlier_week():
 def test_beside_a_steady_finer_mode_most_of_a_few_labels_may_have_changed():
     stations, fares = compare(counts_of(sums_of(STATIONS, 2))), sums_of([13_000] * 3, 2, [1.8, 1, 1.2])
     assert 0 in listed(compare(counts_of(fares), finer=stations))
+
+
+@pytest.mark.parametrize("weeks", [2, 3, 4])
+def test_few_weeks_list_no_move_such_as_fares_make_in_any_week(weeks):
+    stations = compare(counts_of(sums_of(STATIONS, weeks)))
+    ordinary = sums_of(10 * FARES, weeks, [1.02, 0.98, 1, 1])
+    found = compare(counts_of(ordinary), finer=stations)
+    assert not (listed(found) or found.total.listed)
+    assert listed(compare(counts_of(sums_of(10 * FARES, weeks, [1, 0.85, 1, 1])), finer=stations)) == {1}
+
+
+@pytest.mark.parametrize("weeks", [2, 8])
+def test_what_one_busy_card_can_have_made_is_not_listed(weeks):
+    sums = sums_of(STATIONS, weeks, changed(40, {7: 0.5}))
+    sums[5, -7:] += 9000
+    sums[6, :-7] += 1000
+    sums[7, :] += 50
+    busiest = np.zeros(40)
+    busiest[5:8] = 63_000, 7000 * (weeks - 1), 350 * weeks
+    plain, found = compare(counts_of(sums)), compare(counts_of(sums, busiest=busiest, busiest_card=63_000))
+    assert listed(plain) == {5, 6, 7} and plain.total.listed
+    assert listed(found) == {7} and not found.total.listed
 
 
 def test_holidays_are_a_change_of_the_week_and_not_its_noise():

@@ -74,7 +74,7 @@ def judged(asked: Question, hours: Weeks, shape: list[int], *, is_counted: bool)
                 shut[label, day, own.argmax()], lost[label, day, own.argmax()] = score, usual
 
     if not asked.time:
-        by_week = judge(week)
+        by_week = judge(week, of_weeks=True)
         found = np.abs(by_week.score * by_week.listed(FALSE_ALARMS))[..., None]
     else:
         found = _scores(days, kinds, FALSE_ALARMS / (1 + asked.is_by_hour))

@@ -77,9 +77,10 @@ def compare(
     if finer and len(weeks.sums) <= ENOUGH_WEEKS:
         dispersion = finer.noise[0] / (np.ones((1, 1)) if weeks.worth is None else weeks.worth)
         least = Variation(dispersion, dispersion**2 / finer.noise[1])
-    if not labels or not (found := judge(weeks, least=least)).pair.weeks.any():
+    are_days = bool(after_dates) and bool((weeks.sums.any(axis=0).sum(axis=-1) <= 1).all())
+    if not labels or not (found := judge(weeks, least=least, of_weeks=not are_days)).pair.weeks.any():
         raise CannotTell("outages leave no day that both periods observed; compare with another week")
-    whole = judge_totals(weeks, found)
+    whole = judge_totals(weeks, found, of_weeks=True)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())
     figures = (each.item() for each in _figures(whole, whole.variation, weeks))
     total = Change(*figures, is_moved)  # type: ignore[call-arg]

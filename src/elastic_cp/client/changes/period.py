@@ -47,3 +47,6 @@ class Counts:
     """Unless they are plain counts: each sum's variance, or else at most what an event is worth, Σv² / Σv."""
     observed: Array | None = None
     """False where an outage touched that label on that date. It is broadcast to the sums."""
+    busiest: Array | float = 0.0
+    busiest_card: float = 0.0
+    """The most that one very busy card has in the whole period: at each label, and at all of them."""

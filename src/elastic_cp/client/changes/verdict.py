@@ -7,7 +7,9 @@ Rules:
   how its earlier weeks differ, and how the labels of like size differ now.
 - Of a few labels, several may truly have changed. Their differences count only if most are far apart, and
   where earlier weeks tell better, only up to half of their shift.
-- A fall must exceed what may have been lost, and a rise what may have been found.
+- A fall must exceed what may have been lost, and a rise what may have been found. Either must also exceed
+  what one very busy card can have made.
+- Under four earlier periods cannot show how much periods differ, so a usual spread is then added.
 """
 
 import warnings
@@ -26,12 +28,14 @@ from elastic_cp.client.changes.variation import (
     moderated,
     pooled,
 )
-from elastic_cp.client.changes.weeks import Weeks
+from elastic_cp.client.changes.weeks import OneCard, Weeks
 from elastic_cp.model.block import Array
 
 CLOSED = 1 / 8
 """A label with less than this part of its usual count is shut, and says nothing of the others."""
 LEAST_VOTERS, MANY_LABELS, ENOUGH_WEEKS = 3, 10, 4
+USUAL_SPREAD, WIDE_SPREAD = 0.02, 0.05
+"""Of a count from week to week, as shares: what is assumed of any label, and the most that a few can show."""
 _FAR, _EVENT = 3.0, 6.0
 """In standard deviations."""
 _MEDIAN_SQUARE, _MOST_OF_KNOWN = 0.455, 4
@@ -126,8 +130,13 @@ class Verdict:
         return np.asarray(np.abs(self.score) >= least_score(chance / tested))
 
 
-def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = None) -> Verdict:
-    """`least` is what is known of the variation beforehand. Labels that differ far more have changed."""
+def judge(
+    weeks: Weeks, *, has_shift: bool = True, least: Variation | None = None, of_weeks: bool = False
+) -> Verdict:
+    """`least` is what is known of the variation beforehand. Labels that differ far more have changed.
+
+    Counts `of_weeks` also vary by what lasts a whole week, which their days cannot show.
+    """
     worth = np.ones((1, 1)) if weeks.worth is None else weeks.worth
     events = weeks if weeks.worth is None else replace(weeks, sums=weeks.sums / worth[..., None])
     sums, exposure, sides = events.sums, events.exposure, events.sides()
@@ -150,26 +159,33 @@ def judge(weeks: Weeks, *, has_shift: bool = True, least: Variation | None = Non
         dispersion = np.minimum(dispersion, _MOST_OF_KNOWN * variation.dispersion)
         freedom = np.array(PRIOR_FREEDOM[1])
     variation = variation.at_least(dispersion, freedom)
+    assumed = _assumed(pair, shift, sizes, len(sums) - 1) if of_weeks and not has_weeks else 0.0
 
     def score(level: Array | float, blur: Array | float) -> Array:
         gap = pair.after - pair.before * level
-        slack = np.minimum(np.abs(gap), np.where(gap < 0, weeks.lost, weeks.found) / worth)
+        slack = np.where(gap < 0, weeks.lost + weeks.one_card.fall, weeks.found + weeks.one_card.rise)
+        slack = np.minimum(np.abs(gap), slack / worth)
         found = pair._replace(after=pair.after - np.sign(gap) * slack).deviates(level, 0.5)
-        return variation.score(found / np.sqrt(variation.dispersion * blur))
+        scores = variation.score(found / np.sqrt(variation.dispersion * blur))
+        most = np.abs(found) / np.sqrt((variation.dispersion + assumed) * blur)
+        return np.asarray(scores.clip(-most, most))
 
     relative, plain = score(shift.others, shift.blur(pair, variation.dispersion)), score(1.0, 1.0)
     both = relative * (plain * np.sign(relative) >= _FAR)
     return Verdict(pair, worth, shift.level, shift.others, variation, both, relative)
 
 
-def judge_totals(weeks: Weeks, labels: Verdict) -> Verdict:
+def judge_totals(weeks: Weeks, labels: Verdict, *, of_weeks: bool = False) -> Verdict:
     """Of all labels together. The groups become labels."""
     together = weeks.summed(1).shaped(lambda cells: cells.swapaxes(1, 2))
     sizes = labels.pair.sizes() * labels.worth + TINY
     worth = np.average(labels.worth * np.ones(sizes.shape), axis=0, weights=sizes)[:, None]
     sums = together.sums / worth[..., None]
-    whole = Weeks(sums, together.exposure, None, weeks.lost / worth.min(), weeks.found / worth.min())
-    return replace(judge(whole, has_shift=False, least=labels.of_totals()), worth=worth)
+    lost, found, rise, fall = (
+        each / worth.min() for each in (weeks.lost, weeks.found, *weeks.one_card.total)
+    )
+    whole = Weeks(sums, together.exposure, None, lost, found, OneCard(rise, fall))
+    return replace(judge(whole, has_shift=False, least=labels.of_totals(), of_weeks=of_weeks), worth=worth)
 
 
 def _pair(after: Array, exposure: Array, earlier: Array, seen: Array) -> Pair:
@@ -240,6 +256,16 @@ def _of_labels(pair: Pair, shift: Shift, known: Array, has_weeks: bool) -> tuple
     if has_weeks:
         return known + np.minimum(more, sizes * (np.log(shift.level) / 2) ** 2), np.array(PRIOR_FREEDOM[1])
     return known + more, np.array(voters + 1)
+
+
+def _assumed(pair: Pair, shift: Shift, sizes: Array, earlier: int) -> Array:
+    """The dispersion that is added where so few `earlier` weeks cannot show how much weeks differ."""
+    spread, voters = USUAL_SPREAD / earlier**0.5, np.count_nonzero(shift.is_open)
+    if LEAST_VOTERS <= voters < MANY_LABELS:
+        shares = (pair.deviates(shift.others) ** 2 - 1).clip(0) / (sizes + TINY)
+        typical = np.sort(shares[shift.is_open])[(voters - 1) // 2] / _MEDIAN_SQUARE
+        spread = min((spread**2 + typical) ** 0.5, WIDE_SPREAD)
+    return np.asarray(spread**2 * sizes)
 
 
 def _of_weeks(sums: Array, exposure: Array, has_shift: bool) -> tuple[Array, Array]:

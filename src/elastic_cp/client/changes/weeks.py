@@ -1,7 +1,7 @@
 """Counts laid out week by week, so that each day faces the same weekday of the weeks before."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from datetime import date, timedelta
 from typing import Any, NamedTuple
 
@@ -14,6 +14,14 @@ from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
 
 MOST_WEEKS = 12
 """Before the period. Earlier ones are of another season."""
+
+
+class OneCard(NamedTuple):
+    """The most that one card can have moved each count, as (labels, 1), and their total."""
+
+    rise: Array | float = 0.0
+    fall: Array | float = 0.0
+    total: tuple[float, float] = (0.0, 0.0)
 
 
 @dataclass(frozen=True)
@@ -31,6 +39,7 @@ class Weeks:
     lost: float = 0.0
     found: float = 0.0
     """The amounts that any label may have lost and gained without a change in ridership."""
+    one_card: OneCard = field(default_factory=OneCard)
 
     def sides(self) -> tuple[Array, Array, Array, Array]:
         """The later sums and their exposure, and the same of all earlier periods together."""
@@ -129,6 +138,7 @@ def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until
             -more + (undated[0] / (shape[0] - 1) if len(used) == 1 else max(elsewhere - undated[0], shared)),
             0,
         ),
+        _one_card(sources, columns, rows, len(labels)),
     )
     dates: tuple[set[date], set[date]] = set(), set()
     for source, column, week, slot in columns if is_dated else ():
@@ -140,6 +150,18 @@ def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until
                     "add that day's files to a new dataset, or compare later weeks"
                 )
     return Layout(labels, weeks, tuple(sorted(dates[0])), tuple(sorted(dates[1])))
+
+
+def _one_card(
+    sources: Sequence[Counts], columns: Sequence[_Column], rows: Mapping[int, Array], size: int
+) -> OneCard:
+    """A card's count is known only for a whole period, so all of it may lie on either side of that."""
+    most = {source: np.zeros((size + 1, 1)) for source in rows}
+    for source, own in most.items():
+        own[rows[source], 0], own[-1] = sources[source].busiest, sources[source].busiest_card
+    earlier = [own.source for own in columns if own.week]
+    fall = np.sum([most[source] for source in set(earlier)], axis=0) * (len(columns) / len(earlier) - 1)
+    return OneCard(most[0][:-1], fall[:-1], (most[0][-1].item(), fall[-1].item()))
 
 
 def worth_of(sums: Array, squares: Array) -> Array:

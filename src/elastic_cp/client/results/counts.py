@@ -95,8 +95,9 @@ class Counted:
         squares: Array | float | None,
         tables: int | None,
         finer: Comparison | None,
+        mode: str | None = None,
     ) -> Comparison:
-        counts, *earlier = self.sides.counts(labels, sums, observed, squares)
+        counts, *earlier = self.sides.counts(labels, sums, observed, squares, mode)
         since, until = self.sides.since, self.sides.until
         return compare(counts, earlier, since=since, until=until, tables=tables or self.tables, finer=finer)
 
@@ -115,7 +116,7 @@ class Counted:
     def _by_labels(self, mode: str, tables: int | None, finer: Comparison | None) -> Comparison:
         sums, observed = self.sides.summed(mode)
         return self._compared(
-            self.sides.sums.labels[mode].to_list(), sums, observed, self.worth, tables, finer
+            self.sides.sums.labels[mode].to_list(), sums, observed, self.worth, tables, finer, mode
         )
 
     @functools.cached_property

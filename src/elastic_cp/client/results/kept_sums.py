@@ -25,7 +25,7 @@ from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.sums.outages import with_outages
-from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, Table, joined, total
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, Table, joined, merged, total
 
 HISTORY_DAYS = 7 * DAYS_A_WEEK
 """With a week of its own, a result then has as many weeks as the documented window."""
@@ -104,7 +104,10 @@ def to_hand_on(result: ResultFolder, since: date | None, until: date | None) -> 
     ):
         return sums
     is_kept = (older.labels[DAY].values < own[0]) & (older.labels[DAY].values > own[-1] - HISTORY_DAYS)
-    return total([sums, _on_days(older, is_kept)]).narrowed() if is_kept.any() else sums
+    if not is_kept.any():
+        return sums
+    busiest = merged(sums.busiest, older.busiest, lambda new, old: new + old * float(is_kept.mean()))
+    return replace(total([sums, _on_days(older, is_kept)]).narrowed(), busiest=busiest)
 
 
 def _has_lacked_rows(summary: Summary, origin: Origin) -> bool:
@@ -185,7 +188,9 @@ def _by_labelled_dates(result: ResultFolder, sums: Sums) -> Sums:
             for own in sums.tables
             if mode in own.axes
         ]
-        return Sums(labels, tuple(replace(own, axes=(DAY, *own.axes[1:])) for own in tables), sums.withheld)
+        return replace(
+            sums, labels=labels, tables=tuple(replace(own, axes=(DAY, *own.axes[1:])) for own in tables)
+        )
     return sums
 
 

@@ -20,7 +20,7 @@ from elastic_cp.client.results.withheld import MOST_GROWTH
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.sums.tables import DAY, Axes, Sums, Table, aligned
+from elastic_cp.tensor.sums.tables import DAY, WHOLE_INPUT, Axes, Busiest, Sums, Table, aligned
 
 OF_PERIODS = "day date week month quarter year period"
 """What a mode of numbers may be named for, whose labels move on from one period to the next."""
@@ -58,14 +58,17 @@ class Sides:
     """By column, its weekday. Without dates, all have 0."""
     since: date | None
     until: date | None
+    busiest: tuple[Busiest, ...]
+    """By period."""
 
     @staticmethod
     def of(later: Observed, earlier: Observed | None, since: date | None, until: date | None) -> "Sides":
         """Dated periods need both ends. The earlier one gives the dates that the later one lacks."""
         sides = [later, earlier] if earlier else [later]
+        busiest = tuple(own.sums.busiest for own in sides)
         if not (since and until):
             periods = tuple(own.period for own in sides)
-            return Sides(_joined(sides), periods, np.arange(2), np.zeros(2, int), None, None)
+            return Sides(_joined(sides), periods, np.arange(2), np.zeros(2, int), None, None, busiest)
         own_past = [day for day in later.period.dates if day < since]
         older = (
             [day for day in earlier.period.dates if day < since and day not in own_past] if earlier else []
@@ -85,7 +88,9 @@ class Sides:
         sides = [_on_dates(own, list(dates)) for own, dates in zip(sides, chosen, strict=False)]
         columns = np.array([(week, day.weekday()) for own in chosen for day, week in own.items()], int)
         periods = tuple(own.period for own in sides)
-        return Sides(_joined(sides), periods, columns[:, 0], columns[:, 1], since, until)
+        return Sides(
+            _joined(sides), periods, columns[:, 0], columns[:, 1], since, until, busiest[: len(sides)]
+        )
 
     def kept(self, table: Table, by: str | None = None) -> Kept:
         """Of a table whose first axis is that of days."""
@@ -117,9 +122,14 @@ class Sides:
         return np.atleast_2d(sums.T), np.atleast_2d(observed.T)
 
     def counts(
-        self, labels: Sequence[Any], sums: Array, observed: Array, squares: Array | float | None
+        self,
+        labels: Sequence[Any],
+        sums: Array,
+        observed: Array,
+        squares: Array | float | None,
+        by: str | None = None,
     ) -> list[Counts]:
-        """One for each period, from arrays that are (labels, columns)."""
+        """One for each period, from arrays that are (labels, columns). `by` names the labels' mode."""
         ends = np.cumsum([0, *(len(own.dates) or 1 for own in self.periods)])
         return [
             Counts(
@@ -128,9 +138,19 @@ class Sides:
                 sums[:, own],
                 squares[:, own] if isinstance(squares, np.ndarray) else squares,
                 observed[:, own],
+                _of_one_card(busiest, labels, by),
+                busiest.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0.0),
             )
-            for period, own in zip(self.periods, map(slice, ends, ends[1:]), strict=True)
+            for period, busiest, own in zip(
+                self.periods, self.busiest, map(slice, ends, ends[1:]), strict=True
+            )
         ]
+
+
+def _of_one_card(busiest: Busiest, labels: Sequence[Any], by: str | None) -> Array:
+    """By label. Any hour, weekday or component may have all of a card's count."""
+    own = busiest.get(by or WHOLE_INPUT, {})
+    return np.array([own.get(str(label) if by else WHOLE_INPUT, 0.0) for label in labels])
 
 
 def _axes(by: str | None) -> Axes:

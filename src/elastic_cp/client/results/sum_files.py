@@ -15,7 +15,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, Table, joined
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Busiest, Sums, Table, joined
 
 SUM, UNKNOWN = "%sum", "%unknown"
 _FACTS = b"elastic_cp.sums"
@@ -28,6 +28,7 @@ class _Facts(msgspec.Struct):
     days: list[int]
     """Also those without a row."""
     withheld: dict[str, float]
+    busiest: Busiest = {}
 
 
 def write_sums(result: Path, whose: str, sums: Sums) -> None:
@@ -37,7 +38,9 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
     (folder := result / SUMS / whose).mkdir(parents=True, exist_ok=True)
     days = sums.labels[DAY].values.tolist() if DAY in sums.labels else []
     for number, table in enumerate(sums.tables):
-        own_facts = _Facts(len(sums.tables), list(sums.labels), list(table.axes), days, sums.withheld)
+        own_facts = _Facts(
+            len(sums.tables), list(sums.labels), list(table.axes), days, sums.withheld, sums.busiest
+        )
         facts = {_FACTS: msgspec.json.encode(own_facts)}
         unknown = np.zeros(table.values.shape, bool) if table.unknown is None else table.unknown
         is_listed = (table.values != 0) | unknown
@@ -79,7 +82,7 @@ def read_sums(result: Path, whose: str) -> Sums | None:
         axis: joined(axis, [part.labels[axis] for part in parts if axis in part.labels])
         for axis in facts.axes
     }
-    return Sums(labels, tuple(part.among(labels).tables[0] for part in parts), facts.withheld)
+    return Sums(labels, tuple(part.among(labels).tables[0] for part in parts), facts.withheld, facts.busiest)
 
 
 def _dense(table: pa.Table, facts: _Facts) -> Sums:

@@ -359,7 +359,7 @@ class BlockOpener(_Opener):
         ones, others, amounts = self._dated
         hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)
         tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours, self._incomplete)
-        sums = self._sums.finish() if self._sums else None
+        sums = self._sums.finish(block, labels, margins) if self._sums else None
         return Opened(block, totals, tally, self._rows, labels, margins, self.entries.claim, sums)
 
     def _extend(self, mode: int, labels: Labels) -> None:

@@ -26,6 +26,10 @@ USUAL_BLOCKS = 32
 """Every block sends its tables, so with more of them a table of several modes must be smaller."""
 
 Axes = tuple[str, ...]
+Busiest = dict[str, dict[str, float]]
+"""By axis and label, the most that one very busy card has in the whole period. See `busiest.py`."""
+WHOLE_INPUT = "%all"
+"""The axis and the label under which `Busiest` has such a card's total."""
 
 
 class Table(msgspec.Struct, frozen=True, eq=False):
@@ -71,6 +75,7 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
     tables: tuple[Table, ...]
     withheld: dict[str, float] = {}
     """By axis, the sum over the labels that were taken out, which tells them from labels without rows."""
+    busiest: Busiest = {}
 
     @staticmethod
     def of(labels: Mapping[str, Labels], tables: Iterable[Table]) -> "Sums":
@@ -97,7 +102,7 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
         if np.array_equal(rows, np.arange(len(self.labels[axis]))):
             return self
         labels = self.labels | {axis: self.labels[axis].take(rows)}
-        return Sums(labels, tuple(table.taken(axis, rows) for table in self.tables), self.withheld)
+        return replace(self, labels=labels, tables=tuple(table.taken(axis, rows) for table in self.tables))
 
     def lacking(self, are_gone: Callable[[str, Labels], Array]) -> "Sums":
         """Without those of each mode's labels that are private or erased. It is itself if there are none."""
@@ -105,9 +110,13 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
         for mode in (axis for axis in self.labels if axis not in TIME):
             if (is_gone := are_gone(mode, self.labels[mode])).any() and (own := self.over(mode)) is not None:
                 withheld = sums.withheld.get(mode, 0.0) + float(np.abs(own[is_gone]).sum())
-                sums = replace(
-                    sums.taken(mode, np.flatnonzero(~is_gone)), withheld=sums.withheld | {mode: withheld}
-                )
+                sums = sums.taken(mode, np.flatnonzero(~is_gone))
+                kept = set(sums.labels[mode].as_text().to_list()) if mode in sums.busiest else set()
+                busiest = {
+                    axis: {label: most for label, most in its.items() if axis != mode or label in kept}
+                    for axis, its in sums.busiest.items()
+                }
+                sums = replace(sums, withheld=sums.withheld | {mode: withheld}, busiest=busiest)
         return sums
 
     def among(self, labels: Mapping[str, Labels]) -> "Sums":
@@ -116,7 +125,9 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
         for axis in (axis for axis in labels if axis in self.labels):
             rows = self.labels[axis].positions_in(labels[axis])
             tables = tuple(table.spread(axis, rows, len(labels[axis])) for table in tables)
-        return Sums({axis: labels.get(axis, own) for axis, own in self.labels.items()}, tables, self.withheld)
+        return replace(
+            self, labels={axis: labels.get(axis, own) for axis, own in self.labels.items()}, tables=tables
+        )
 
     def without(self, axes: Iterable[str]) -> "Sums":
         """Summed over these axes."""
@@ -128,7 +139,9 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
         possible = [axes for axes in wanted if any(set(axes).issubset(own.axes) for own in self.tables)]
         sums = Sums.of(self.labels, filter(None, (self.table(*axes) for axes in _widest(possible))))
         return replace(
-            sums, withheld={axis: own for axis, own in self.withheld.items() if axis in sums.labels}
+            sums,
+            withheld={axis: own for axis, own in self.withheld.items() if axis in sums.labels},
+            busiest={axis: own for axis, own in self.busiest.items() if axis in (*sums.labels, WHOLE_INPUT)},
         )
 
     def used(self) -> "Sums":
@@ -190,8 +203,21 @@ def total(parts: Iterable[Sums], blocks: int = 1) -> Sums:
     whole = next(coming)
     for part in coming:
         one, other = aligned(whole, part, blocks)
-        whole = Sums(one.labels, tuple(map(_added, one.tables, other.tables)), one.withheld | other.withheld)
+        tables, busiest = (
+            tuple(map(_added, one.tables, other.tables)),
+            merged(one.busiest, other.busiest, max),
+        )
+        whole = Sums(one.labels, tables, one.withheld | other.withheld, busiest)
     return whole
+
+
+def merged(one: Busiest, other: Busiest, join: Callable[[float, float], float]) -> Busiest:
+    """The two figures of each label, joined. One that is absent is 0."""
+    pairs = {axis: (one.get(axis, {}), other.get(axis, {})) for axis in one | other}
+    return {
+        axis: {label: join(own.get(label, 0.0), its.get(label, 0.0)) for label in own | its}
+        for axis, (own, its) in pairs.items()
+    }
 
 
 def aligned(one: Sums, other: Sums, blocks: int | None = None) -> tuple[Sums, Sums]:

@@ -5,15 +5,17 @@ import math
 from collections.abc import Collection, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.libraries import address
-from elastic_cp.model.block import Array
+from elastic_cp.model.block import Array, Block
 from elastic_cp.tensor.days.calendar import HOURS_A_DAY
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.shown import is_kept_though_long
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import MOST_MODES, Schema
+from elastic_cp.tensor.sums.busiest import busiest_in
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Axes, Sums, Table, planned, total
 
 HOUR_BITS = 5
@@ -55,6 +57,8 @@ class SumsTally:
         self._has_outages = form.has_outages
         self._modes = {form.schema.modes[at].name: at for at in form.summed}
         self._long = next((name for name, at in self._modes.items() if at == form.grid.slice_mode), None)
+        self._may_be_cards = not (self._long or form.schema.modes[form.grid.slice_mode].time_part)
+        self._rows = rows
         self._labels, self.stamps = dict[str, Labels](), np.zeros(1, np.uint32)
         if form.schema.dated_mode:
             days, hours = (
@@ -88,10 +92,18 @@ class SumsTally:
             first = np.zeros(len(by_code), int)
             np.add.at(cells[None], (first, *(places[axis] for axis in axes)), by_code.astype(cells.dtype))
 
-    def finish(self) -> Sums:
+    def finish(self, block: Block, labels: Sequence[Labels], margins: Sequence[Array]) -> Sums:
+        """Takes the opened block, with its labels and their totals by mode."""
         self._end_part()
         parts, self._parts = self._parts, []
-        return total(parts, self._blocks).used().narrowed()
+        sums = total(parts, self._blocks).used().narrowed()
+        if not self._may_be_cards:
+            return sums
+        axes = {axis: mode for axis, mode in self._modes.items() if axis in sums.labels}
+        days = len(sums.labels.get(DAY, ()))
+        return replace(
+            sums, busiest=busiest_in(block, labels, margins[block.slice_mode], self._rows, axes, days)
+        )
 
     def _prepare(self, slices: Labels) -> None:
         self._slice_count += len(slices)

@@ -1,0 +1,56 @@
+"""The most that one very busy card has at each label, since such a card can move a count by itself.
+
+Rules:
+- A card is very busy if it has more rows than a person makes, and several times the mean card's count.
+- One that is seen at most stations stands for many riders, as a card for cash fares does, and is passed over.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from elastic_cp.model.block import Array, Block
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.sums.tables import WHOLE_INPUT, Busiest
+
+LEAST_ROWS_A_WEEK, LEAST_TIMES_THE_MEAN = 200, 3
+MOST_CARDS = 128
+"""Of a block."""
+MANY_LABELS = 10
+_ENTRIES_AT_ONCE = 1 << 20
+
+
+def busiest_in(
+    block: Block, labels: Sequence[Labels], totals: Array, rows: int, axes: Mapping[str, int], days: int
+) -> Busiest:
+    """`totals` are by slice, and `axes` has the mode of each axis. The block's `rows` span so many `days`."""
+    if not totals.any():
+        return {}
+    of_a_person = LEAST_ROWS_A_WEEK * max(1, days / DAYS_A_WEEK) * totals.sum() / rows
+    cards = np.flatnonzero(totals >= max(of_a_person, LEAST_TIMES_THE_MEAN * totals.mean()))
+    longest = max(axes, key=lambda axis: block.sizes[axes[axis]], default=None)
+    most, whole = {axis: np.zeros(block.sizes[mode]) for axis, mode in axes.items()}, 0.0
+    for card in cards[np.argsort(-totals[cards], kind="stable")[:MOST_CARDS]].tolist():
+        counts = {axis: _by_label(block, card, mode) for axis, mode in axes.items()}
+        if longest and 2 * np.count_nonzero(counts[longest]) > len(counts[longest]) >= MANY_LABELS:
+            continue
+        most, whole = {axis: np.maximum(most[axis], counts[axis]) for axis in axes}, max(whole, totals[card])
+    if not whole:
+        return {}
+    found = {WHOLE_INPUT: {WHOLE_INPUT: float(whole)}}
+    for axis, own in most.items():
+        used = np.flatnonzero(own)
+        found[axis] = dict(
+            zip(labels[axes[axis]].take(used).as_text().to_list(), own[used].tolist(), strict=True)
+        )
+    return found
+
+
+def _by_label(block: Block, card: int, mode: int) -> Array:
+    counts, end = np.zeros(block.sizes[mode]), int(block.starts[card + 1])
+    for first in range(int(block.starts[card]), end, _ENTRIES_AT_ONCE):
+        run = slice(first, min(first + _ENTRIES_AT_ONCE, end))
+        places = block.indices[run, mode - (mode > block.slice_mode)]
+        counts += np.bincount(places, np.abs(block.values[run]), len(counts))
+    return counts
