@@ -111,7 +111,7 @@ def test_parts_that_an_interrupted_erasure_left_in_a_bucket_are_deleted(bucket, 
 POWER_CUT = """
 import os, sys, elastic_cp
 from elastic_cp.client import scratch
-from elastic_cp.client.results import staging
+from elastic_cp.client.results import staging_folder
 scratch.Janitor.__init__, scratch.Janitor.is_ours = lambda *_, **__: None, True
 scratch._host = lambda: sys.argv[2]
 step = {0}
@@ -119,8 +119,8 @@ step = {0}
 elastic_cp.erase(sys.argv[1], dict(card=["C1"]))
 """
 MOMENTS = {
-    "with a draft": ("staging.set_aside", "None"),
-    "between the renames": ("staging.set_aside", "step(*given)"),
+    "with a draft": ("staging_folder.set_aside", "None"),
+    "between the renames": ("staging_folder.set_aside", "step(*given)"),
     "before it has tidied up": ("scratch._remove", "None"),
 }
 
