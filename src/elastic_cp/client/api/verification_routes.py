@@ -82,7 +82,7 @@ def verify(
             source.settle((), memory_bytes, tell)
             found = recompute(folder, source, len(source.superseded), memory_bytes, tell)
         except (InputError, UnknownLabel) as error:
-            error.args = ("; ".join([str(error), *reader_note(summary)]),)
+            error.args = (f"{error}{reader_note(summary)}",)
             raise
     if summary.dataset and not found.agrees:
         why = (

@@ -166,7 +166,7 @@ def judge(
         disagreements.append(f"a fit of {max(fit, summary.fit):.6g} is no share of deviance: {cause}")
     return Verification(
         agrees=not disagreements,
-        disagreements=disagreements and [*disagreements, *reader_note(summary)],
+        disagreements=[*disagreements[:-1], *(own + reader_note(summary) for own in disagreements[-1:])],
         loss=loss,
         relative_error=abs(summary.loss - loss) / scale,
         null_loss=null,
@@ -175,11 +175,11 @@ def judge(
     )
 
 
-def reader_note(summary: Summary) -> list[str]:
+def reader_note(summary: Summary) -> str:
     """The note that follows any complaint about the input of an earlier release's result."""
     if summary.reading().reader_edition >= READER_EDITION:
-        return []
-    return ["an earlier release made this result, and its input was read again by today's rules"]
+        return ""
+    return " (an earlier release made this result, and its input was read again by today's rules)"
 
 
 def _doubt_of(fit: float, baseline: Baseline, other: SecondSum) -> str | None:
