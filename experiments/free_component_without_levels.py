@@ -1,6 +1,6 @@
-"""The first form of model/search/new_patterns.py, which takes real weeks' weather for new patterns.
+"""The first form of free_components.py, which takes real weeks' weather for new patterns.
 
-To run it, import `with_new_patterns` from here in benchmarks/new_patterns.py.
+To run it, import `with_new_patterns` from here in free_components_on_trips.py.
 
 A free component always finds something: noise, or structure that the earlier rank had no room for. So it is
 admitted only if it gains over one nat for each of its parameters, and does so twice:

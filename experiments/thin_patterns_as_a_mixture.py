@@ -1,6 +1,6 @@
 """python experiments/thin_patterns_as_a_mixture.py TRIPS FOLDER: two more estimates of a thin pattern's size.
 
-FOLDER holds the results that benchmarks/new_patterns.py left. Both estimates have one parameter for the whole
+FOLDER holds the results of free_components_on_trips.py. Both estimates have one parameter for the whole
 tensor, where the product's has one for each card: the share of trips, or of whole cards, that follow the
 margins. See journal/new-patterns.md.
 """
@@ -11,8 +11,8 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
-from benchmarks.new_patterns import MODES, planted
 from elastic_cp import Result
+from experiments.free_components_on_trips import MODES, planted
 
 
 def shares(result, trips):

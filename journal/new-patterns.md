@@ -1,9 +1,11 @@
 # Free components beside the earlier patterns
 
+The nodes no longer do this, since the client [divides the kept sums itself](the-kernel-and-the-export.md#the-warm-starts-check). The code is `experiments/free_components.py`.
+
 **The problem.** `changes` divides the new input among the earlier patterns, so [a new pattern's counts went to old ones](bugs/a-new-pattern-is-credited-to-old-ones.md). The client then withheld every figure that an excess at some label could have made.
 That missed thin patterns, took a new label of a mode of weeks for a pattern, and withheld components with 91% of the trips between two real half-years.
 
-**The method** is `benchmarks/new_patterns.py` on the bike trips of 2014: single weeks at rank 4, and four weeks at rank 10. Planted patterns have a tenth of the trips. Rules were tuned on the periods from week 0, and on generated weeks of 20,000 riders.
+**The method** is `experiments/free_components_on_trips.py` on the bike trips of 2014: single weeks at rank 4, and four weeks at rank 10. Planted patterns have a tenth of the trips. Rules were tuned on the periods from week 0, and on generated weeks of 20,000 riders.
 
 | Step | Real next periods with a "new pattern", of 9 weeks and 8 of four | What it showed |
 |---|---|---|

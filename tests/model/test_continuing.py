@@ -5,7 +5,7 @@ from elastic_cp.model.search import continuation, samples
 from tests.model.inprocess import Partitioned, sample
 
 
-def test_a_sampled_count_is_as_far_off_as_its_standard_error_says(monkeypatch):
+def test_the_earlier_patterns_get_their_counts():
     """Each of 40 groups of riders has a station and an hour of its own."""
     random = np.random.default_rng(0)
     groups, taps = random.integers(40, size=20_000), random.integers(1, 9, size=20_000)
@@ -15,20 +15,9 @@ def test_a_sampled_count_is_as_far_off_as_its_standard_error_says(monkeypatch):
     problem, truth = tensor.problem(Settings(rank=40), warm=True), np.bincount(groups, taps)
     earlier, orders = continuation.Earlier(tuple(truth), 1.0), [rows[0] for rows in tensor.rows[1:]]
     patterns = [np.eye(40, dtype=np.float32)[order] for order in orders]
-
-    def count():
-        (cuts,) = samples.counting_cuts(problem, False, [0])
-        some = sample(tensor, problem, False, cuts)
-        term = continuation.counted(problem, earlier, some, [truth[order] for order in orders], patterns)
-        return np.array(continuation.judge(problem, earlier, [term])[:2])[:, :-1]
-
-    counts, errors = count()
-    assert np.allclose(counts, truth, rtol=1e-3) and not errors.any()
-    for module in (samples, continuation):
-        monkeypatch.setattr(module, "COUNTED", 1000)
-    counts, errors = count()
-    assert abs(counts / truth - 1).max() > 0.2
-    assert 0.7 < np.sqrt(np.mean(((counts - truth) / errors) ** 2)) < 1.4
+    some = sample(tensor, problem, False, *samples.counting_cuts(problem, False, [0]))
+    term = continuation.counted(problem, earlier, some, [truth[order] for order in orders], patterns)
+    assert np.allclose(continuation.judge(problem, earlier, [term])[0], truth, rtol=1e-3)
 
 
 def test_a_result_whose_components_are_one_spares_no_search():
@@ -38,4 +27,4 @@ def test_a_result_whose_components_are_one_spares_no_search():
     some = sample(tensor, problem, False, *samples.counting_cuts(problem, False, [0]))
     for rows, could_pay in ((np.eye(2), False), (np.full((2, 2), 0.5), True)):
         term = continuation.counted(problem, earlier, some, [np.full(2, 100.0)], [rows.astype(np.float32)])
-        assert continuation.judge(problem, earlier, [term])[2] == could_pay
+        assert continuation.judge(problem, earlier, [term])[1] == could_pay

@@ -82,9 +82,9 @@ def test_a_warm_start_counts_the_patterns_of_a_faint_table(rounding):
     some = sample(job.tensor, problem, False, samples.counting_cuts(problem, False, [0])[0])
     shared = [rows * np.float32(1 - rounding) for rows in shared]
     term = continuation.counted(problem, earlier, some, job.tensor.block_margins(0)[1:], shared)
-    counts, _, has_changed = continuation.judge(problem, earlier, [term])
+    counts, has_changed = continuation.judge(problem, earlier, [term])
     assert term.gain / term.counts.sum() == pytest.approx(gain, rel=0.01) and not has_changed
-    assert np.allclose(counts, [*weights, 0], rtol=0.01)
+    assert np.allclose(counts, weights, rtol=0.01)
 
 
 @pytest.mark.parametrize("refit", [False, True])

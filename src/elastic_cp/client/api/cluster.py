@@ -189,7 +189,7 @@ class Cluster:
                 options=reading,
                 assigns=assigned,
                 open_parts=earlier.open_parts if isinstance(earlier, OnOpenDates) else None,
-                earlier=warm.figures_of(earlier, settings, reading) if earlier and not assigned else None,
+                earlier=warm.figures_of(earlier, settings) if earlier and not assigned else None,
                 settings=settings,
                 smaller_ranks=tuple(smaller_ranks),
                 grid=tuple(values["grid"]) if values.get("grid") else None,

@@ -152,7 +152,7 @@ def _read(earlier: ResultFolder, mode: str, most: int | None = None) -> EarlierR
     return EarlierRows(Labels.from_arrow(labels).take(kept), matrix[kept], is_sample=True)
 
 
-def figures_of(earlier: ResultFolder, settings: Settings, reading: InputOptions) -> Earlier | None:
+def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
     summary = earlier.summary
     if not summary.has_counts or summary.omitted_components or not settings.is_poisson:
         return None
@@ -163,8 +163,7 @@ def figures_of(earlier: ResultFolder, settings: Settings, reading: InputOptions)
     is_cut = any(event.text.endswith(CUT_SHORT) for event in summary.events)
     is_settled = summary.converged and not is_cut and not summary.options.get("fix")
     weekdays = tuple(summary.weekdays) if is_known else ()
-    worth = 1.0 if reading.value_is == "count" else summary.event_worth
-    return Earlier(tuple(summary.weights), gain, weekdays, is_settled, worth)
+    return Earlier(tuple(summary.weights), gain, weekdays, is_settled)
 
 
 def notes_on(earlier: ResultFolder, is_read_alike: bool = False) -> dict[str, str]:

@@ -33,10 +33,10 @@ LEAST_SCALE, LONG_SLICE, SMALL_TENSOR = 1 / 4, 12, VALIDATION[1]
 """See `scale_of_trials`. The last two are in nonzeros."""
 SLICES_PER_COMPONENT = 16
 """The least that a step of a trial rests on."""
-COUNTED = 64_000_000
+COUNTED = 16_000_000
 """The nonzeros, over all searchers, on which an earlier result's patterns are counted."""
 LEAST_COUNTED = 300_000
-"""By each searcher, since each looks for new patterns alone, and would miss them in fewer."""
+"""By each searcher. Fewer are not worth another node."""
 ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's entries or weight."""
 PIECE, HEAVY = 2, 16

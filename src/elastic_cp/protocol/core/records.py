@@ -217,8 +217,6 @@ class Found(msgspec.Struct, frozen=True):
     """Those that the standings keep, stored as a warm start's rows are, until the first version."""
     counts: tuple[float, ...] = ()
     """The tensor's, in each of a warm start's patterns."""
-    errors: tuple[float, ...] = ()
-    """Their standard errors, where a sample was counted."""
     absent: tuple[int, ...] = ()
     """Blocks that were out of reach when the samples were drawn. Others stand in for them."""
 
@@ -509,10 +507,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def given_up(self, state: State, reason: str | None, *, bad_input: bool = False) -> "JobRecord":
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
-        searches = {
-            rank: Found(each.standings, counts=each.counts, errors=each.errors)
-            for rank, each in self.searches.items()
-        }
+        searches = {rank: Found(each.standings, counts=each.counts) for rank, each in self.searches.items()}
         is_change = self.spec and self.spec.change  # An erasure would not reach its uploads and its lists.
         return msgspec.structs.replace(
             self,

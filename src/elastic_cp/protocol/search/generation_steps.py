@@ -127,10 +127,8 @@ async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
     else:
         replies = await every(calls)
     terms = [term for term in replies if term]
-    counts, errors, changed = (
-        continuation.judge(problem, earlier, terms) if earlier and terms else ((), (), True)
-    )
-    return Found(Standings(done=not (changed and samples.is_searched(problem))), counts=counts, errors=errors)
+    counts, changed = continuation.judge(problem, earlier, terms) if earlier and terms else ((), True)
+    return Found(Standings(done=not (changed and samples.is_searched(problem))), counts=counts)
 
 
 def _found(view: View, rank: int) -> Found:

@@ -1,4 +1,4 @@
-"""python benchmarks/new_patterns.py TRIPS FOLDER [FIRST]: how well new patterns are kept out of `changes`.
+"""python -m experiments.free_components_on_trips TRIPS FOLDER [FIRST]: finds planted patterns.
 
 TRIPS is a CSV of a year's real trips: a bike, a station, `start_time` and a kind of user. Results are kept in
 FOLDER. From week FIRST on, every sixth period is divided among the patterns of the one before it: as it was,
@@ -16,9 +16,9 @@ import pandas as pd
 
 from elastic_cp import Result, fit
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.search.new_patterns import with_new_patterns
 from elastic_cp.model.training.assign_replica import UNKNOWN
 from elastic_cp.model.training.slice_rows import expected_counts
+from experiments.free_components import with_new_patterns
 
 MODES = ["card", "station", "hour", "fare"]
 
