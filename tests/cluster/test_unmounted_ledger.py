@@ -204,10 +204,10 @@ def test_a_ledger_that_was_founded_before_its_disk_was_mounted_moves_onto_it(tmp
 def test_nothing_is_noted_on_a_disk_that_was_mounted_over_the_folder(tmp_path, mounts):
     folder = member_folder(tmp_path / "etcd")
     mounts.mount(tmp_path / "etcd")
-    folder.note_lives("host", {})
+    folder.note_incarnations("host", {})
     with pytest.raises(OSError, match="another disk"):
         folder.stamp()
-    assert not bootstrap.load(tmp_path / "etcd").lives
+    assert not bootstrap.load(tmp_path / "etcd").incarnations
 
 
 def test_a_disk_is_missed_behind_a_link_that_leads_nowhere(tmp_path, mounts):

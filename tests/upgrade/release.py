@@ -30,7 +30,7 @@ class Versions(Versions):
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
         if self._layout.problem.settings.seed:  # From a good start, 3c045e6 converges before that step.
-            self._steps._controller._has_estimated_a_whole_pass = lambda: False
+            self._steps._controller._has_gauged_a_whole_pass = lambda: False
             if hasattr(self._steps._controller, "_may_guess"):  # And so does b34adea.
                 self._steps._controller._may_guess = self._steps._controller._adapt = lambda *_: False
 
