@@ -24,10 +24,17 @@ USUAL_PACES = (0.67, 1.5)
 """Of the median. Equal machines with busy neighbours differ by so much for some seconds."""
 COST_PASSES, COST_S = {False: 2.5, True: 1.0}, 0.2
 """Of an assignment, by whether the nodes have their ranges already."""
+COST_S_A_NODE = 0.003
+"""The coordinator's part. Among 499 machines an assignment cost 1.5 s, where a pass took 0.12 s."""
 FALL_A_PERIOD = 2.0
 """Of the residual, which is at most 1 converged."""
 JOINING_S = 0.5
 """Machines come in groups, and one assignment can take them all."""
+
+
+def fixed_cost_s(view: View) -> float:
+    """What a move costs however little it moves."""
+    return max(COST_S, COST_S_A_NODE * len(view.workers))
 
 
 class Pacing:
@@ -79,8 +86,8 @@ class Pacing:
         pass_s = usual_s * self._layout.problem.totals.nnz / max(visited, 1)
         periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
         if self._newcomers() or self._can_join:
-            return periods * saving_s > COST_PASSES[True] * pass_s + COST_S
-        return min(periods * saving_s, self._lost_s) > COST_PASSES[False] * pass_s + COST_S
+            return periods * saving_s > COST_PASSES[True] * pass_s + fixed_cost_s(self._view)
+        return min(periods * saving_s, self._lost_s) > COST_PASSES[False] * pass_s + fixed_cost_s(self._view)
 
     def _gain(self) -> float:
         """How many times as fast the slowest node's periods would be in another epoch."""

@@ -312,7 +312,7 @@ class Allocation:
         silent, passed_over = self.silent(claim), self.passed_over(claim.record.id)
         usable = [node for node in self._members.usable() if node not in silent]
         quick = Share.of_all([node for node in usable if node not in passed_over])
-        return Share(usable, quick.workers, usable) if claim.reads_on_slow else quick
+        return Share(usable, quick.workers, quick.members) if claim.reads_on_slow else quick
 
     def take(self, claim: Claim) -> Share | None:
         """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""

@@ -421,6 +421,23 @@ class View:
             self.inventory, is_usable=lambda node: members.is_usable(node) and not members.is_slow(node)
         )
 
+    def narrow_to(self, share: Share) -> bool:
+        """Lets go of slow nodes that have only listed the input. False if the share needs another epoch."""
+        if share == self.share:
+            return True
+        slow = set(filter(self.cluster.members.is_slow, self.members)).difference(share.members)
+        is_alike = (share.workers, share.fallback_nodes) == (self.workers, self.share.fallback_nodes)
+        if not (
+            is_alike and {*share.members} <= {*self.members} and slow.isdisjoint(self.share.replica_holders)
+        ):
+            return False
+        self.members = [node for node in self.members if node not in slow]
+        self.share = dataclasses.replace(self.share, members=self.members)
+        self.down = Downward(self.cluster.forwarder, tree.grow(self.cluster.members.known(), self.members))
+        self.by_id = {member.id: member for member in self.members}
+        self.opened = {node: self.opened[node] for node in self.members}
+        return True
+
     async def take_inventory(self) -> Inventory:
         return await self.find(self.writer.record.files(), self.cluster.members.alive())
 

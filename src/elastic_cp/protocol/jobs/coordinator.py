@@ -245,7 +245,7 @@ class Coordinator:
         attempt = await self._open(share or self._cluster.allocation.everyone(claim))
         if share is None and not ranks.are_fitted(writer.record):
             share = await self._turn.take()
-            if share is None or self._turn.with_readers(share) != attempt.view.share:
+            if share is None or not attempt.view.narrow_to(self._turn.with_readers(share)):
                 await self._raise_epoch(None)
                 attempt = await self._open(await self._turn.take() or await self._queue())
         await self._watch.over(attempt, attempt.fit(self._earned.get(writer.record.rank), self._on_running))

@@ -7,6 +7,7 @@ import math
 from collections import Counter
 
 from elastic_cp.protocol.assignment.range_assignment import can_reassign
+from elastic_cp.protocol.assignment.reassignment import COST_S, fixed_cost_s
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.stored import UNSAVED
@@ -33,9 +34,7 @@ def why_move(view: View, slow_for_s: float) -> str | None:
         return None
     machine = min(sorted({node.machine for node in slow}), key=members.slow.__getitem__)
     if can_reassign(view):
-        # Others would have to refit and score its ranges.
-        ends_sooner = view.writer.phase == "save" and members.slow[machine] > PLAINLY_SLOW
-        return None if ends_sooner else described(machine, members.slow[machine])
+        return described(machine, members.slow[machine]) if _pays(view, machine, slow_for_s) else None
     is_stored = is_past_input(record)
     lends = all(
         can_lend(each, slow) for each in view.cluster.allocation.sources(view.epoch.job) if each.machines
@@ -47,6 +46,17 @@ def why_move(view: View, slow_for_s: float) -> str | None:
     if machine == view.cluster.host.me.machine:
         cost_s = 0.0  # It gives up the lead, which ends the epoch anyway.
     return described(machine, members.slow[machine]) if lost_s >= WAITED_SHARE * cost_s else None
+
+
+def _pays(view: View, machine: str, slow_for_s: float) -> bool:
+    """Among many nodes a move costs many steps, so the machine must first have cost the training as much.
+
+    Only a plainly slow one interrupts the last save, since others would have to refit and score its slices.
+    """
+    speed, phase = view.cluster.members.slow[machine], view.writer.phase
+    if phase == "save" and speed > PLAINLY_SLOW:
+        return False
+    return phase not in ("train", "save") or slow_for_s * (1 - speed) >= fixed_cost_s(view) - COST_S
 
 
 def slow_workers(view: View) -> list[Member]:

@@ -224,10 +224,8 @@ def stored_on(view: View) -> dict[int, list[Member]]:
 async def _store(view: View, blocks: Iterable[int], saving: Saving | None = None) -> None:
     """Those of the blocks that have no copy. Each is entered in the ledger without waiting for the rest."""
     layout, stored = _layout(view), stored_on(view)
-    if layout.grid.in_hash_order and (
-        not view.writer.losses() or layout.grid.blocks >= 2 * len(view.workers)
-    ):
-        return  # A dataset's tiles are their copies. But a node's whole share takes long to open again.
+    if layout.grid.in_hash_order:
+        return  # A dataset's tiles are their copies.
     new_path = stored_format.folder_path(view.epoch, stored_format.LAST_STEP, "blocks")
     folder = layout.blocks or Folder(
         new_path, (UNSAVED,) * layout.grid.blocks * room.files_a_block(view, layout)
