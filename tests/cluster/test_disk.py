@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from elastic_cp.cluster.storage import disk, files
+from elastic_cp.cluster.storage import disk, files, write_log
 from elastic_cp.cluster.storage.disk import FolderDisk
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Member
@@ -44,6 +44,7 @@ def test_names_cannot_leave_the_folder(tmp_path, name):
 
 
 def test_the_data_is_synced_before_it_has_a_name_and_every_folder_after(tmp_path, monkeypatch):
+    monkeypatch.setattr(write_log, "LARGEST_FILE_BYTES", 3)
     store, synced = FolderDisk(tmp_path), []
     path = Path(store.path("job/group/file"))
     monkeypatch.setattr(os, "fsync", lambda fd: synced.append((os.fstat(fd).st_ino, path.exists())))

@@ -8,7 +8,8 @@ the relays and the tree of a large cluster, and FAULTS_NODES_A_SPARE its spare n
 search sees only so many entries, so that it leaves training as much to do as on a large tensor.
 A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more. FAULTS_LATE_S delays block 0.
 FAULTS_ROWS_A_NODE spreads a small tensor over the nodes without a grid, so that its ranges are assigned.
-FAULTS_ZONES assignments the machines into so many zones.
+A small tensor stands for a large one, and gets its nodes, unless FAULTS_FEW_NODES is set.
+FAULTS_ZONES divides the machines into so many zones.
 """
 
 import asyncio
@@ -33,15 +34,14 @@ from elastic_cp.protocol.access.shard_renderer import Render
 from elastic_cp.protocol.assignment import range_assignment
 from elastic_cp.protocol.assignment.messages import JoinRanges
 from elastic_cp.protocol.changes.messages import Rewrite
+from elastic_cp.protocol.core import placement, stored_format, tree
 from elastic_cp.protocol.core import registry as registry
-from elastic_cp.protocol.core import stored_format, tree
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.epochs.messages import Open
 from elastic_cp.protocol.jobs import upkeep
-from elastic_cp.protocol.load import grid_choice
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import messages as m
@@ -281,7 +281,9 @@ class RecordedNode(Node):
             host = dataclasses.replace(host, me=replace(host.me, zone=zone_of(host.me.machine, zones)))
         self._tap = tap = Tap(host.me)
         tree.WIDEST = int(os.environ.get("FAULTS_WIDEST", tree.WIDEST))
-        grid_choice.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", grid_choice.NODES_A_SPARE))
+        placement.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", placement.NODES_A_SPARE))
+        if not os.environ.get("FAULTS_FEW_NODES"):
+            allocation.TINY_ROWS, allocation.NODE_COST_ROWS = 0, 1
         if entries := int(os.environ.get("FAULTS_SAMPLE", 0)):
             samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
         if rows := int(os.environ.get("FAULTS_ROWS_A_NODE", 0)):

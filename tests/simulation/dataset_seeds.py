@@ -103,7 +103,7 @@ def _steps(world, draw):
         elif kind == "fit":
             since = day(2 * nights)
             window = draw.choice(({}, {"since": since}, {"since": since, "until": since + timedelta(nights)}))
-            yield taps.fit(draw.choice(seeds.GRIDS), **window)
+            yield taps.fit(None if world.has_tiny_jobs else draw.choice(seeds.GRIDS), **window)
         else:
             yield delete_dataset(world.control, NAME)
 

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 
 from elastic_cp.errors import ElasticError
-from elastic_cp.protocol.core import mesh, tree
+from elastic_cp.protocol.core import mesh, placement, tree
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import grid_choice, shuffle_steps, shuffler
+from elastic_cp.protocol.load import shuffle_steps, shuffler
 from elastic_cp.protocol.search import teams
 from elastic_cp.protocol.train import routes
 from tests.simulation import inputs, users
@@ -20,6 +20,8 @@ ZONED_FROM = CROWDED_FROM // 2
 """The later half of the seeds of either kind have zones, and now and then lose a whole one."""
 UNEVEN = range(4 * 10**8, 4 * 10**8 + 10**6)
 """In these seeds of each kind, machines turn slow, are measured, add up exchanges, and stop on notice."""
+TINY = range(2 * 10**8, 2 * 10**8 + 10**6)
+"""In these of the crowded seeds, a job without a grid has one block and defers its writes."""
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 SMALL_TEAMS = [(allocation, "SMALLEST_TEAM", 2), (teams, "SMALLEST_TEAM", 2)]
 """So that ranks are searched side by side on the few blocks that the counting model can have."""
@@ -39,7 +41,7 @@ def make_world(seed, log=None):
         machines, nodes_a_machine = draw.choice(((6, 1), (5, 2), (9, 1)))
     world = World(seed, machines, nodes_a_machine, one_host=draw.random() < 0.15, log=log)
     if seed >= CROWDED_FROM:
-        world.rows_a_node = allocation.ROWS_A_NODE
+        world.rows_a_node, world.has_tiny_jobs = allocation.ROWS_A_NODE, seed % ZONED_FROM in TINY
     world.wires.latency_s = draw.choice((0.0002, 0.002, 0.02))
     world.ledger.latency_s = draw.choice((0.001, 0.005, 0.05))
     if draw.random() < 0.3:
@@ -58,7 +60,7 @@ def make_world(seed, log=None):
     if seed % 11 < 3:
         world.limits.append((shuffle_steps, "FAILURES_EXPECTED_AFTER", seed % 11))
     if seed % 13 < 3:
-        world.limits.append((grid_choice, "NODES_A_SPARE", 3))
+        world.limits.append((placement, "NODES_A_SPARE", 3))
     if seed % 5 == 4 and len(world.places) > 6:
         world.limits += SMALL_TEAMS
     if seed % CROWDED_FROM >= ZONED_FROM and not world.one_host:
@@ -179,6 +181,8 @@ async def _analyst(world, draw, start_within_s, stormy_s, ranks):
             owners=draw.choice((None, None, 1, 3)),
             time_limit_s=draw.uniform(0, stormy_s) if draw.random() < 0.1 else None,
         )
+        if world.has_tiny_jobs and draw.random() < 0.8:
+            options |= dict(grid=None, owners=None, period_ms=options["period_ms"] // draw.choice((1, 8)))
         job = await users.submit(world, ranks=1 if options["warm"] else ranks, **options)
     except ElasticError:
         world.counts["requests refused"] += 1

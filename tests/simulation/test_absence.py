@@ -7,7 +7,6 @@ import pytest
 
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import grid_choice
 from elastic_cp.protocol.storage import inventory
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, holders, play, request, role, training, written
@@ -94,7 +93,7 @@ def test_lost_blocks_go_to_spare_nodes_of_which_the_leader_is_one():
             place.start()
 
     world = World(0, 8)
-    world.limits += [(grid_choice, "NODES_A_SPARE", 4), (allocation, "ROWS_PER_SMALLEST_BLOCK", 1)]
+    world.limits += [(placement, "NODES_A_SPARE", 4), (allocation, "ROWS_PER_SMALLEST_BLOCK", 1)]
     play(story, world)
 
 

@@ -18,7 +18,7 @@ from elastic_cp.protocol.core import tree
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import DataFolder, Declaration, FolderRecord
 from elastic_cp.protocol.core.ports import Bookmark, Host, Member
-from elastic_cp.protocol.core.records import JobRecord, Lease, Roster
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Roster
 from elastic_cp.protocol.epochs import allocation, stragglers
 from elastic_cp.protocol.node import Node
 from tests.simulation import counting, inputs
@@ -204,6 +204,8 @@ class World:
         """(module, name, value): size limits to lower, so that a tiny job takes the paths of a large one."""
         self.rows_a_node = 1e-3
         """So few that every job is large: it takes all nodes, and the next waits for it."""
+        self.has_tiny_jobs = False
+        """Otherwise the few rows stand for so many that every node pays for itself."""
         self.measures_speeds = False
         """Otherwise a slow node keeps its work, as stories of late blocks need."""
         self.stalls = StallChecker(self)
@@ -312,6 +314,8 @@ class World:
                 f"version {record.version}, {record.reason}"
             )
             self.checker.wrote(record)
+        elif key.startswith("inputs/") and self.has_tiny_jobs:
+            self.checker.listed(key.split("/")[1], registry.decode(entry, Inputs))
         elif key.startswith("datasets/"):
             self.datasets.wrote(registry.decode(entry, DatasetRecord))
         self.happen("swap", key, place, record)
@@ -367,6 +371,7 @@ class World:
             contextlib.ExitStack() as lowered,
         ):
             unmeasured = [] if self.measures_speeds else [(stragglers, "ASK_EVERY_S", LONGEST_RUN_S)]
-            for limit in self.limits + unmeasured:
+            spread = [(allocation, "TINY_ROWS", 0), (allocation, "NODE_COST_ROWS", 1e-9)]
+            for limit in spread * (not self.has_tiny_jobs) + self.limits + unmeasured:
                 lowered.enter_context(mock.patch.object(*limit))
             yield

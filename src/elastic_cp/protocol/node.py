@@ -199,6 +199,7 @@ class Roles:
             search.RunTrial: (searching.run_trial, ("rank", "generation", "seed")),
             search.Continue: (searching.continue_from, ()),
             search.KeepTrial: (searching.keep_trial, ("file",)),
+            search.SaveTrial: (searching.save_trial, ("file",)),
             train.Serve: (serving.serve, ()),
             train.Work: (working.work, ("block",)),
             train.SaveShards: (serving.save, ("step", "attempt")),

@@ -61,8 +61,8 @@ class ChangeChecker:
         del self.versions[version + 1 :], self._files[version + 1 :]
         self.erasures[0], self._purged_in = erased_later, 0
 
-    def tensor_of(self, job):
-        version, options = job.layout.dataset.version, job.spec.options
+    def tensor_of(self, job, version):
+        options = job.spec.options
         if version < self._submitted[job.id][1]:
             self._world.complain(f"D2: job {job.id} reads version {version}, and began after a later one")
         return Tensor(self.versions[version].window(options.since, options.until))

@@ -91,7 +91,9 @@ class RecordChecker:
             self._complain("queue: one leader works on two large jobs at once")
         if record.layout and not old.layout:
             if record.layout.dataset:
-                self._center.tensors[record.spec.settings.seed] = self.tensor_of_dataset(record)
+                self._center.tensors[record.spec.settings.seed] = self.tensor_of_dataset(
+                    record, record.layout.dataset.version
+                )
             self._check_layout(record.layout)
         if record.layout and (
             not old.layout or old.layout.dictionaries.path != record.layout.dictionaries.path
@@ -114,6 +116,12 @@ class RecordChecker:
         if record.state in FINISHED and record.state != old.state and not record.spec.change:
             self._check_finish(record, record.state)
             self._check_choice(record)
+
+    def listed(self, job, inputs):
+        """A tiny job trains before its layout is written, on the version that its list of files names."""
+        record, read = self._records.get(job), inputs.dataset
+        if read and record and record.pin and not (record.layout or read.is_void_beside(record.pin)):
+            self._center.tensors[record.spec.settings.seed] = self.tensor_of_dataset(record, read.version)
 
     def deleting(self, file):
         record = self._records.get(file.name.split("/")[0])

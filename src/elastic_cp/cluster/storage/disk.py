@@ -3,6 +3,7 @@
 lock        held while a node runs here; contains its Member
 files/      what the protocol stores; not made while the recorded folder is missing
 scratch/    files that are being written; emptied at each start, but for the room for erasures
+write-log   jobs' small files that may not be durable in `files/` yet: see `write_log.py`
 node.log
 disk.json   on a real machine: see `disk_ids.py`
 owner.json  in a machine's first node: the cluster that it belongs to
@@ -20,16 +21,16 @@ import shutil
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster.storage import erasing_room, files, reserve
+from elastic_cp.cluster.storage import erasing_room, files, reserve, write_log
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.backup_folders import KEPT, RECEIPTS, RECORDS
+from elastic_cp.protocol.core.backup_folders import ID_PREFIX, KEPT, RECEIPTS, RECORDS
 from elastic_cp.protocol.core.ports import Member
 
 T = TypeVar("T")
@@ -93,8 +94,11 @@ class FolderDisk:
             with contextlib.suppress(OSError):
                 if left.name != erasing_room.NAME:
                     left.unlink()
+        self._log: write_log.WriteLog | None = None
         if not lacks_disk:
             files.make_folder(self._root)
+            with contextlib.suppress(OSError):  # As on a disk that was full before the first start.
+                self._log = write_log.WriteLog(folder, self._root, self._scratch, self._tree_lock)
         # An earlier process may have died between making a name and syncing it.
         for path, _, _ in os.walk(self._root):
             files.sync(Path(path))
@@ -116,7 +120,7 @@ class FolderDisk:
 
     async def list(self, folder: str) -> list[str]:
         try:
-            return sorted(await self._off_loop(os.listdir, self._locate(folder) if folder else self._root))
+            return sorted(await self._off_loop(self._list, self._locate(folder) if folder else self._root))
         except (FileNotFoundError, NotADirectoryError):
             return []
 
@@ -147,18 +151,35 @@ class FolderDisk:
             if not os.path.samestat(self._folder.stat(), os.fstat(self._opened)):
                 raise OSError(errno.ESTALE, "another folder has taken this node's place", str(self._folder))
 
+    def _list(self, folder: Path) -> Sequence[str]:
+        if self._log and folder == self._root and self._tree_lock.acquire(blocking=False):
+            self._log.checkpoint_if_due()  # Every node lists its jobs now and then.
+            self._tree_lock.release()
+        return os.listdir(folder)
+
     def _write(self, path: Path, data: bytes | memoryview) -> None:
         if self._lacks_disk:
             raise OSError(errno.ENODEV, self._lacks_disk)
+        owner, *below = path.relative_to(self._root).parts
+        is_of_a_job = len(below) == 2 and not owner.startswith(ID_PREFIX)
+        if self._log and is_of_a_job and memoryview(data).nbytes <= write_log.LARGEST_FILE_BYTES:
+            with self._tree_lock:
+                if self._log.write(path, data, self._reserve_bytes):
+                    return
         temporary = self._write_temporary(path, data)
         try:
             with self._tree_lock, self._room.following(path):
                 files.make_folder(path.parent)
+                if self._log:
+                    self._log.sync_folders_of(path)
                 temporary.replace(path)
         except OSError:
             temporary.unlink()
             raise
         files.sync(path.parent)
+        if self._log and is_of_a_job:
+            with self._tree_lock:
+                self._log.forget(path)
         if not self._room.is_for(path):
             self._room.adjust()
 
@@ -181,6 +202,8 @@ class FolderDisk:
             contextlib.suppress(FileNotFoundError, NotADirectoryError),
         ):
             self._check_folder()
+            if self._log:
+                self._log.forget(path)
             if path.is_dir():
                 try:
                     path.rmdir()  # This needs no right to read it, which a restore's mark may lack.

@@ -120,7 +120,9 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Assignment
         if _is_due(view, layout, whole, found) and _fits(view, layout, found):
             is_hurried = holdings.missing(layout, found) and view.writer.losses() > 1
             found = await with_the_missing(view, layout, whole, found)
-            assigned = assigned_among(view.workers, view, layout, found, MOST_FETCHED if is_hurried else 1.0)
+            assigned = assigned_among(
+                view.unburdened, view, layout, found, MOST_FETCHED if is_hurried else 1.0
+            )
             return placed(view, layout, found, assigned, _memory(layout, assigned))
     await copies.place_blocks(view, layout, will_reassign=can_reassign(view) and is_searching)
     if holders := [node for node, opened in view.opened.items() if opened.ranges]:
@@ -205,7 +207,7 @@ def _is_due(view: View, layout: Layout, whole: Sequence[Member], found: Holdings
     if is_scattered or len(set(whole)) < len(whole):
         return True
     longest = 1 / min(pace_of(view, node) for node in whole)
-    return longest >= LEAST_GAIN * len(whole) / sum(_speeds(view.workers, view, layout, found).values())
+    return longest >= LEAST_GAIN * len(whole) / sum(_speeds(view.unburdened, view, layout, found).values())
 
 
 def assigned_among(
@@ -231,7 +233,7 @@ def _memory(layout: Layout, assigned: Mapping[Member, Sequence[Range]]) -> list[
 
 
 def _fits(view: View, layout: Layout, found: Holdings) -> bool:
-    assigned = assigned_among(view.workers, view, layout, found)
+    assigned = assigned_among(view.unburdened, view, layout, found)
     view.blocks = list(assigned)
     return bool(layout.memory) and len(assigned) > 1 and room.all_fits(view, _memory(layout, assigned))
 

@@ -27,7 +27,7 @@ async def prefetch(
     )
     found: holdings.Holdings = [*zip(view.blocks, held, strict=True), *fetched]
     assigned, giving = (
-        reassigning.assigned_among([*view.workers, *new], view, layout, found),
+        reassigning.assigned_among([*view.unburdened, *new], view, layout, found),
         holdings.Giving(view, found),
     )
     least_bytes = min(node.memory_bytes for node in view.blocks) * min(

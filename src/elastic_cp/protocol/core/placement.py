@@ -11,6 +11,8 @@ from elastic_cp.protocol.core.zones import Topology, name_order
 from elastic_cp.tensor.layout.grid import Sharding
 
 STAND_IN_REPLICA_HOLDERS = 3
+NODES_A_SPARE = 64
+"""One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
 
 def share_a_host(members: Sequence[Member]) -> bool:
@@ -33,6 +35,17 @@ def by_machine(members: Sequence[Member]) -> list[list[Member]]:
 def spread(members: Sequence[Member]) -> list[Member]:
     """Ordered so that any first few lie on as many machines as they can."""
     return [member for slot in itertools.zip_longest(*by_machine(members)) for member in slot if member]
+
+
+def unburdened(workers: Sequence[Member], leader: Member) -> list[Member]:
+    """The workers without the leader and a node of each ledger host, as far as there are spares.
+
+    Those have about half a core left, and every step would wait for them. On one host no core is their own.
+    """
+    spares = 0 if share_a_host(workers) else len(workers) // NODES_A_SPARE
+    by_host = {node.host: node for node in workers if node.on_ledger_host}
+    serving = [node for node in dict.fromkeys((leader, *by_host.values())) if node in workers]
+    return [node for node in workers if node not in serving[:spares]]
 
 
 def copysets(members: Iterable[Member]) -> list[list[str]]:

@@ -3,6 +3,9 @@
 Large jobs run one at a time, since two would only halve each other. Small ones run beside them, on the least
 busy nodes. Each kind starts in order: loaded jobs first, then the rest as `fairness.py` has it. A job with
 priority gets nodes as if those without were not there.
+
+A job gets only the nodes that pay for themselves. A *tiny* one has a single block, and borrows idle nodes for
+its search. See journal/nodes-that-pay.md.
 """
 
 import asyncio
@@ -15,7 +18,7 @@ from operator import attrgetter
 
 import msgspec
 
-from elastic_cp.model.search.tournament import ENOUGH, LEAST_COST, USUAL_RANK
+from elastic_cp.model.search.tournament import ENOUGH, KEPT, LEAST_COST, USUAL_RANK
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.ports import Member, Party, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
@@ -28,8 +31,14 @@ from elastic_cp.tensor.layout.needs import Memory
 SMALLEST_TEAM = ENOUGH[1] // ENOUGH[0]
 """With fewer searchers a search needs more generations, so nothing is gained by dividing them further."""
 ROWS_PER_SMALLEST_BLOCK = 5_000
+NODE_COST_ROWS = 10_000
+"""One more node costs a job's coordinator about as much time as it takes to fit so many rows."""
+TINY_ROWS = 250_000
+"""At the usual rank. With fewer, a job spends longer on a second block's messages than on its rows."""
 ROWS_A_NODE = 2_000_000
 """With fewer, a node's passes over its block take less time than its exchanges."""
+OTHER_LOSSES_COST = 8
+"""Of a row, over the Poisson loss's."""
 STORED_ROWS_A_ROW = 4
 """A dataset's rows are neither decoded nor sent, so a fit takes about as long for this many."""
 HEADROOM = 2
@@ -117,6 +126,8 @@ class Claim:
 
     record: JobRecord
     sources: Sequence[Source] = ()
+    expected_rows: float = math.inf
+    """By its dataset's record, until it has its sources."""
     wants_all: bool = False
     """The job has stalled on a share."""
     reads_on_slow: bool = False
@@ -178,11 +189,16 @@ class Claim:
         """Until its files are listed, a job may be of any size."""
         if self.record.layout:
             return self.record.layout.problem.totals.nnz + self.record.layout.repeats
-        return self.listed.rows
+        return self.listed.rows if self.sources else self.expected_rows
+
+    @property
+    def is_tiny(self) -> bool:
+        return not self.wants_all and is_tiny(self.record, self.rows)
 
     @property
     def nodes_by_rows(self) -> float:
-        return self.rows / ROWS_A_NODE / (STORED_ROWS_A_ROW if self.record.pin else 1)
+        is_stored = self.record.pin or self.expected_rows < math.inf
+        return self.rows / ROWS_A_NODE / (STORED_ROWS_A_ROW if is_stored else 1)
 
 
 class Allocation:
@@ -284,6 +300,12 @@ class Allocation:
     def sources(self, job: str) -> Sequence[Source]:
         return self._line[job].sources
 
+    def has_stalled_on_a_share(self, job: str) -> bool:
+        return self._line[job].wants_all
+
+    def is_large(self, claim: Claim) -> bool:
+        return _is_large(claim, sum(node.works for node in self._members.usable()))
+
     def lessons(self, job: str) -> Lessons:
         return self._line[job].lessons
 
@@ -338,7 +360,10 @@ class Allocation:
         self._crowds = [(at, nodes) for at, nodes in self._crowds if now() - at < CROWDED_FOR_S]
         left = min(most // 2, HEADROOM * max([crowd, *(nodes for _, nodes in self._crowds)]))
         room = most - (left if is_large else len(serving | taken.keys()))
-        wanted = _wanted(claim, most, room if (company or self._crowds) and not has_priority else None)
+        is_crowded = bool(company or self._crowds) and not has_priority
+        wanted = _wanted(claim, most, room if is_crowded else None)
+        if claim.is_tiny and not claim.record.layout:  # Its search has `KEPT` trials at least.
+            wanted = max(1, min(KEPT, (most - len(small_jobs)) // (1 + is_crowded)))
 
         in_order = placement.by_copyset(everyone.members, self._members.known())
         alike = [each for each in small if are_alike(each.rows, claim.rows)]
@@ -426,10 +451,28 @@ class Allocation:
         return all(taken[host] + wanted <= free[host] for host, wanted in claim.memory.items() if taken[host])
 
 
-def block_count(record: JobRecord, workers: int, rows: int) -> int:
-    """One a node, unless the tensor is too small to give each something to do, and each rank has its team."""
+def is_tiny(record: JobRecord, rows: float) -> bool:
+    """Whether one node fits it soonest. Other losses can take fifty times as long for a row."""
+    spec = record.spec
+    if spec is None or spec.change or spec.grid or spec.owners or spec.smaller_ranks:
+        return False
+    return spec.settings.is_poisson and rows * max(spec.settings.rank / USUAL_RANK, LEAST_COST) < TINY_ROWS
+
+
+def block_count(record: JobRecord, workers: int, rows: int, *, spread_out: bool = False) -> int:
+    """The number of blocks with which a job ends soonest, at one a node and with a team for each rank.
+
+    A fit on n nodes takes `rows / n + n * NODE_COST_ROWS`, which is least at a square root. A job that is
+    `spread_out`, or that fits nothing, gets every node to which it can give something to do.
+    """
+    spec, useful = record.spec, rows // ROWS_PER_SMALLEST_BLOCK
+    if spec and not (spec.change or spread_out):
+        if is_tiny(record, rows):
+            return 1
+        cost = max(1, sum(record.ranks) / USUAL_RANK) * (1 if spec.settings.is_poisson else OTHER_LOSSES_COST)
+        useful = min(useful, math.ceil(max(math.sqrt(rows * cost / NODE_COST_ROWS), rows / ROWS_A_NODE)))
     teams = min(len(record.ranks), workers // SMALLEST_TEAM)
-    wanted = max(teams * SMALLEST_TEAM if teams > 1 else 4, rows // ROWS_PER_SMALLEST_BLOCK)
+    wanted = max(teams * SMALLEST_TEAM if teams > 1 else 4, useful)
     return min(workers, wanted, bounds.most_blocks(len(record.ranks)))
 
 

@@ -89,11 +89,11 @@ class NewFiles:
         return not self._short(self._files, SAVED_AT_COPIES)
 
     def with_more_holders(self) -> dict[str, Stored]:
-        """Those that are now in a second zone. The repair enters mere third copies."""
+        """Those with copies that were not yet made when they were saved."""
         return {
             name: replace(file, holders=tuple(sorted(node.id for node in self._holders[name])))
-            for name in self._tried
-            if only_zone(map(self._view.by_id.__getitem__, (file := self._files[name]).holders))
+            for name, file in self._files.items()
+            if len(self._holders[name]) > len(file.holders)
         }
 
     async def secure(self) -> None:

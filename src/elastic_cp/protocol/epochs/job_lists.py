@@ -32,10 +32,10 @@ async def save(view: View, spec: Spec, said: InputOptions, dataset: InputOptions
     """Writes the job's record with these options."""
     writer, own = view.writer, _own(view)
     folder = await _saved(view, replace(JobLists.of(spec, said, dataset, own.uploads), listed=own.listed))
-    if (folder, bare := label_files.bare_spec(spec)) != (writer.record.lists, writer.record.spec):
-        await writer.write(
-            lambda record: replace(record, spec=bare, said=label_files.bare(said), lists=folder)
-        )
+    bare = label_files.bare_spec(spec)
+    if (folder, bare) != (writer.record.lists, writer.record.spec) or writer.record.said is None:
+        write = writer.write_soon if folder == writer.record.lists else writer.write
+        await write(lambda record: replace(record, spec=bare, said=label_files.bare(said), lists=folder))
 
 
 async def inputs(view: View) -> Inputs | None:

@@ -21,7 +21,7 @@ from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
-from elastic_cp.protocol.core.records import Event, JobRecord, Phase, Spec, State
+from elastic_cp.protocol.core.records import Event, Found, JobRecord, Phase, Spec, State
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry, follows
 from elastic_cp.protocol.core.stored import Folder, Stored
@@ -33,6 +33,7 @@ from elastic_cp.protocol.core.zones import Topology, only_zone
 from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
+from elastic_cp.protocol.epochs.deferral import Deferral
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
@@ -136,6 +137,7 @@ class JobWriter:
         self._writing = asyncio.Lock()
         self._undecided = False
         """A write was cancelled on its way, so the ledger may be ahead of `record`."""
+        self.deferral = Deferral()
         self._unbooked: dict[str, float] = defaultdict(float)
         self._booked_at, self._is_idle = now(), False
         self._holdups, self._held_up_s = set[str](), 0.0
@@ -196,6 +198,15 @@ class JobWriter:
         """How long the job has been worked on."""
         return sum(self.record.seconds.values()) + sum(self._pending().values())
 
+    async def defer(self, change: Callable[[JobRecord], JobRecord]) -> None:
+        """Changes `record` now, and the ledger with the next write. A new leader may never learn of it."""
+        async with self._writing:
+            self._claim.record = self.deferral.add(self.record, change(self.record))
+
+    async def write_soon(self, change: Callable[[JobRecord], JobRecord]) -> None:
+        """For a change whose loss costs only the work since the last write."""
+        await (self.defer if self.deferral.lasts else self.write)(change)
+
     async def write(self, change: Callable[[JobRecord], JobRecord]) -> None:
         async with self._writing:
             self._book()
@@ -209,7 +220,7 @@ class JobWriter:
                     raise Superseded
                 if not follows(record, mine):  # The ledger has gone back, and the leader has yet to notice.
                     raise Superseded
-                record = functools.reduce(JobRecord.with_phase, phases, record)
+                record = functools.reduce(JobRecord.with_phase, phases, self.deferral.applied(record))
                 record = change(self._with_time(record, seconds))
                 ends = record.ended
                 return record
@@ -226,8 +237,9 @@ class JobWriter:
             ):
                 raise Superseded
             self._claim.record, self._undecided = written, False
+            deferred = self.deferral.clear()
         for event in written.events:
-            if event not in mine.events:
+            if event not in mine.events or event in deferred:
                 log.info("job %s, epoch %d: %s", written.id, written.epoch, event.text)
         self._cluster.learn(written)
 
@@ -235,12 +247,15 @@ class JobWriter:
         """`quote` is the whole reason, if that may quote the input."""
         reason = reason and path_labels.bare_text(encodable(reason))
         async with self._writing:
-            if not self._undecided and (self.record.state, self.record.reason) == (state, reason):
-                return
+            is_so = not self._undecided and (self.record.state, self.record.reason) == (state, reason)
+        if is_so:
+            return await self.write(lambda record: record) if self.deferral.is_overdue else None
         text, failure = f"{state}: {reason}" if reason else state, reason is not None
         note = functools.partial(self.noted, text=text, failure=failure)
         noting = await self.quoting([(text, f"{state}: {quote}")], failure=failure) if quote else note
-        await self.write(lambda record: noting(replace(record, state=state, reason=reason)))
+        is_routine = (self.record.state, state) == ("loading", "running") and not self._undecided
+        write = self.write_soon if is_routine else self.write
+        await write(lambda record: noting(replace(record, state=state, reason=reason)))
 
     async def note_zones(self, zone: str) -> None:
         """Before the job commits anything within this one zone, and with "" when it no longer has to."""
@@ -334,7 +349,9 @@ class View:
         self.live_machines = {node.machine for node in cluster.members.alive()}
         self.share, self.members, self.workers = share, share.members, share.workers
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
-        self.mesh = arrange(cluster.members.known(), self.workers)
+        self.unburdened = placement.unburdened(self.workers, cluster.host.me)
+        """The workers that get new blocks, ranges and shards, and that pass rows on."""
+        self.mesh = arrange(cluster.members.known(), self.unburdened)
         self.by_id = {member.id: member for member in self.members}
         self.topology = Topology(self.usable)
         self.replica_holders = fallbacks.replica_holders(
@@ -350,6 +367,8 @@ class View:
         self.owners: list[Member] = []
         """Each shard's node, once placed."""
         self.sharding: Sharding | None = None
+        self.unsaved_search: Found | None = None
+        """A tiny job's, whose models are only in its searchers' memory."""
         self.state: State = writer.record.state
         self._obstacle = writer.record.reason
         self.changed = Signal()

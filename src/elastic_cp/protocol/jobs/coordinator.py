@@ -166,6 +166,7 @@ class Coordinator:
                 await claims.await_turn(self._cluster.registry, writer)
             self._cluster.allocation.join(self._claim)
             try:
+                await self._turn.take_first()
                 await self._raise_epoch(reason)
                 if reason is not None:
                     await self._back_off_if_fruitless()
@@ -199,6 +200,7 @@ class Coordinator:
                 reason = await self._explain(Refused("internal", f"{type(error).__name__}: {error}"))
             finally:
                 writer.note_holdup(OBSTACLE, lasts=False)
+                writer.deferral.end()
                 if self._attempt:
                     self._attempt.end_training()
             if writer.record.ended:
@@ -219,6 +221,8 @@ class Coordinator:
             record = replace(
                 record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term
             )
+            if record.state == "queued" and writer.deferral.lasts:
+                return writer.noted(replace(record, state="loading"), "loading")
             if why is None or why == record.reason or record.state == "queued":
                 return record
             return writer.noted(replace(record, state="stalled", reason=why), f"stalled: {why}", failure=True)
@@ -259,8 +263,10 @@ class Coordinator:
             had_no_turn, self._claim.sources = self._claim.only_removes, attempt.inputs.sources
             self._claim.wants_all |= attempt.changes_a_large_dataset
             self._cluster.allocation.join(self._claim)
-            if had_no_turn and not self._claim.only_removes:  # An add that had found nothing new at first.
-                self._claim.share = None
+            # An add that had found nothing new at first, or a fit of far more rows than the record promised.
+            has_outgrown = self._claim.rows > 2 * self._claim.expected_rows
+            if has_outgrown or (had_no_turn and not self._claim.only_removes):
+                self._claim.share, self._claim.expected_rows = None, math.inf
                 raise Recover
         return attempt
 

@@ -3,10 +3,12 @@
 import asyncio
 import dataclasses
 import functools
+import math
 
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import claims
+from elastic_cp.protocol.core.datasets import DatasetRecord, Pin, named_by
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import now
@@ -22,6 +24,7 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.jobs.evacuation import is_past_input
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
+from elastic_cp.protocol.windows import size_estimate, versions
 
 RELEASE_S = 2.0
 """For the nodes to hear of it, and to let go of a job's blocks."""
@@ -33,6 +36,34 @@ class Turn:
         self.blind = Blind()
         self._has_extra_readers = False
         """The job has stalled without the nodes that are drained or set aside, which may have input."""
+
+    async def take_first(self) -> None:
+        """Waits for a new job's share if it is known not to be large, so that it never opens other nodes.
+
+        The share and the dataset's pin go to the ledger in the write that raises the first epoch.
+        """
+        claim, writer, cluster = self._claim, self._writer, self._cluster
+        if writer.record.epoch or writer.record.state != "queued":
+            return
+        await cluster.members.changed.until(cluster.members.settled)
+        if dataset := await self._dataset():
+            claim.expected_rows = size_estimate.recorded_rows(dataset, writer.record)
+        if not (dataset or claim.is_tiny) or cluster.allocation.is_large(claim):
+            claim.expected_rows = math.inf
+            return
+        if not await self.take():
+            await self.queue()
+            await writer.set_state("queued")
+            dataset = await self._dataset()
+        if dataset:
+            await writer.defer(functools.partial(replace, pin=Pin(dataset.name, dataset.version, 1)))
+
+    async def _dataset(self) -> DatasetRecord | None:
+        """The one that the job fits. Its first epoch says why there is none."""
+        spec = self._writer.record.spec
+        name = named_by(spec.inputs) if spec and not spec.change else None
+        found = await versions.current(self._cluster.registry, name) if name else None
+        return found if found and found.exists else None
 
     def widen(self, view: View) -> bool:
         """Gives the next epoch nodes that this stalled one lacked. False if there are none left to try."""
@@ -93,8 +124,14 @@ class Turn:
             machines = tuple(sorted({node.machine for node in share.members}))
             if (workers, machines) == (writer.record.workers, writer.record.machines):
                 break
-            async with allocation.in_turn:
-                await writer.write(functools.partial(replace, workers=workers, machines=machines))
+            if self._claim.is_tiny and not writer.record.workers and writer.record.state == "queued":
+                writer.deferral.begin()
+            change = functools.partial(replace, workers=workers, machines=machines)
+            if writer.deferral.lasts or not writer.record.epoch:
+                await writer.defer(change)
+            else:
+                async with allocation.in_turn:
+                    await writer.write(change)
         return share
 
     async def queue(self) -> Share:
@@ -103,7 +140,7 @@ class Turn:
         writer.enter(QUEUE_PHASE)
         await writer.set_state("queued")
         self._cluster.allocation.forget_memory(writer.record.id)
-        if writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
+        if writer.record.epoch and writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
             await writer.write(lambda record: replace(record, waited_in=record.epoch))
         allocation, moved_at = self._cluster.allocation, now()
         while not (share := await self.take()):

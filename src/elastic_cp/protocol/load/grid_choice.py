@@ -26,7 +26,7 @@ from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.input.unknown.mode_match import masked_modes
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout import needs
-from elastic_cp.tensor.layout.grid import Grid, choose_grid, threads_for
+from elastic_cp.tensor.layout.grid import Grid, choose_grid, is_narrow, threads_for
 from elastic_cp.tensor.layout.survey import Survey, estimate_sizes, merge_surveys
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import range_grid
@@ -37,8 +37,6 @@ BUILT_WEIGHT = 0.2
 """What is left to do for a block that has all its rows, as a share of what a lost one needs."""
 FAR_WEIGHT = 1.5
 """What it adds to have a block's tiles sent from other machines, beside the repair of the lost copies."""
-NODES_A_SPARE = 64
-"""One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
 
 def resume(view: View, inputs: Inputs) -> Grid | None:
@@ -47,8 +45,7 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
     least = (
         0
         if view.spec.grid
-        else KEPT_GRID_SHARE
-        * block_count(view.writer.record, len(view.workers), shuffle_steps.rows_of(inputs))
+        else KEPT_GRID_SHARE * _block_count(view, len(view.workers), shuffle_steps.rows_of(inputs))
     )
     # A block that was left behind is read again anyway, and would halve the speed of whoever took it.
     members = view.cluster.members
@@ -181,7 +178,8 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     if spec.grid is None and spec.assigns is None and not spec.settings.fix:
         threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
     places = sum(nodes // threads for nodes in by_host)
-    blocks = block_count(view.writer.record, places, rows)
+    is_wide = not is_narrow(estimate_sizes(merged, rows), spec.settings.rank)
+    blocks = _block_count(view, places, rows, spread_out=is_wide)
     masked = masked_modes(inputs.schema, spec.options)
     log_link = loss_named(spec.settings.loss).log_link
     grid = choose_grid(
@@ -189,7 +187,7 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     )
     # Other grids need a number with many factors.
     if spec.grid is None and len(by_host) > 1 and grid.counts[grid.slice_mode] == blocks:
-        blocks = min(blocks, places - places // NODES_A_SPARE)
+        blocks = min(blocks, places - places // placement.NODES_A_SPARE)
         counts = tuple(min(count, blocks) for count in grid.counts)
         grid = choose_grid(merged, rows, inputs.schema, blocks, counts, spec.partition, threads, masked)
     if spec.assigns is not None:
@@ -198,8 +196,9 @@ def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     if fixed := fixed_modes(spec.settings, inputs.schema):
         grid = grid_beside(fixed, estimate_sizes(merged, rows), blocks)
     block_placement.note_cut(view, workers, grid.blocks)
-    others = [node for node in workers if node != view.cluster.host.me]
-    has_spares = places >= NODES_A_SPARE and grid.blocks <= len(others)
+    me = view.cluster.host.me
+    others = [node for node in placement.unburdened(workers, me) if node != me]
+    has_spares = places >= placement.NODES_A_SPARE and grid.blocks <= len(others)
     view.blocks = placement.place_blocks(grid.blocks, others if has_spares else workers, {}, {})
     # Only the labels that were seen are certain. The check is repeated once all are counted.
     sizes = estimate_sizes(merged, merged.rows)
@@ -220,17 +219,25 @@ def place_ranges(
 ) -> Grid:
     """For a dataset with these files."""
     workers = block_placement.workers_to_cut_for(view) or view.workers
-    spec, count = view.spec, block_count(view.writer.record, len(workers), rows)
+    spec, takers = view.spec, placement.unburdened(workers, view.cluster.host.me)
+    count = _block_count(view, len(takers), rows)
     if spec.change:
         if spec.inputs:
             extent.require_room(spec.change, files, lost_files)
-        most = min(len(workers), extent.MOST_RANGES)
-        count = block_count(view.writer.record, most, extent.rows_a_week(files, rows))
+        most = min(len(takers), extent.MOST_RANGES)
+        count = _block_count(view, most, extent.rows_a_week(files, rows))
     grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)
     block_placement.note_cut(view, workers, grid.blocks)
     held = {block: list(nodes) for block, nodes in shuffle_steps.drafted(view)[grid].items()}
-    view.blocks = placement.place_blocks(grid.blocks, workers, held, ranges.holders(view, files, grid.blocks))
+    takers = takers if grid.blocks <= len(takers) else workers
+    view.blocks = placement.place_blocks(grid.blocks, takers, held, ranges.holders(view, files, grid.blocks))
     return grid
+
+
+def _block_count(view: View, workers: int, rows: int, *, spread_out: bool = False) -> int:
+    """A job that has stalled on a share may have lacked memory."""
+    spread_out |= view.cluster.allocation.has_stalled_on_a_share(view.epoch.job)
+    return block_count(view.writer.record, workers, rows, spread_out=spread_out)
 
 
 def check_least_room(view: View, inputs: Inputs, grid: Grid) -> None:

@@ -102,7 +102,8 @@ async def load(view: View, inputs: Inputs) -> None:
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved))
-    dictionaries = await durability.secured(view, sums.folder_with_sums(view, path, saved))
+    senders = view.owners if writer.deferral.lasts else ()  # Or the third copies would cost a write.
+    dictionaries = await durability.secured(view, sums.folder_with_sums(view, path, saved), senders)
     terms = list(itertools.chain(*measured.values()))
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     layout = Layout(
@@ -140,7 +141,7 @@ async def load(view: View, inputs: Inputs) -> None:
         text = f"read {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks"
         return noting(writer.noted(record, text))
 
-    await writer.write(commit)
+    await writer.write_soon(commit)
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:

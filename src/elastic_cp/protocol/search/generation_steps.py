@@ -2,7 +2,7 @@
 
 Each generation ends with a write to the ledger, and the survivors' trials run on into the next epoch. So a
 failure costs the lost searcher's trial. The winner is stored as a warm start's rows are, and the owners start
-from it in the same way.
+from it in the same way. A tiny job keeps its models in memory, for as long as it defers its writes.
 """
 
 import asyncio
@@ -27,6 +27,7 @@ from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
 from elastic_cp.protocol.search import stand_ins, teams
+from elastic_cp.protocol.search.teams import Searcher
 from elastic_cp.protocol.storage.messages import Located
 
 T = TypeVar("T")
@@ -69,21 +70,28 @@ async def search(view: View, layout: Layout, blocks_back: asyncio.Event) -> None
     due = [rank for rank in ranks if rank >= record.rank and not _found(view, rank).standings.done]
     waiting = iter(due)
 
-    async def work(team: list[int]) -> None:
+    async def work(team: list[Searcher]) -> None:
         for rank in waiting:
             await _search(view, layout.at_rank(rank), team, blocks_back)
 
-    await every(map(work, teams.choose(view, due)))
+    await every(map(work, teams.choose(view, layout, due)))
 
 
-async def _search(view: View, layout: Layout, searchers: list[int], blocks_back: asyncio.Event) -> None:
-    rank, nodes = layout.problem.settings.rank, [view.blocks[block] for block in searchers]
+async def _search(view: View, layout: Layout, searchers: list[Searcher], blocks_back: asyncio.Event) -> None:
+    rank, nodes = layout.problem.settings.rank, [each.node for each in searchers]
     quorum, found = Quorum(len(searchers), GRACE), _found(view, rank)
 
     def commit(record: JobRecord) -> JobRecord:
         # After a failure, a generation shows that the job is not what keeps crashing the nodes.
         waited_in = record.epoch if record.epoch > layout.epoch else record.waited_in
         return replace(record, searches=record.searches | {rank: found}, waited_in=waited_in)
+
+    async def save() -> None:
+        nonlocal found
+        view.unsaved_search = found if view.writer.deferral.lasts else None
+        if view.unsaved_search is None:
+            found = replace(found, models=tuple(await every(_saved(view, each) for each in found.models)))
+            await view.writer.write(commit)
 
     if layout.problem.warm and not found.standings.generations:
         await blocks_back.wait()
@@ -95,31 +103,43 @@ async def _search(view: View, layout: Layout, searchers: list[int], blocks_back:
         found = await _generation(view, layout, searchers, quorum, blocks_back, found)
         if found.standings.done or _time_left_s(view, layout) == 0:
             break
-        await view.writer.write(commit)
+        await save()
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
     is_cut = _time_left_s(view, layout) == 0 and found.standings.generations > 0
     await view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     found = replace(found, standings=replace(found.standings, done=True), models=found.models[:1])
     if is_cut:
         text = f"rank {rank}: {continuation.CUT_SHORT}"
-        return await view.writer.write(lambda record: view.writer.noted(commit(record), text))
-    await view.writer.write(commit)
+        await view.writer.write_soon(lambda record: view.writer.noted(record, text))
+    await save()
 
 
-async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
+async def _saved(view: View, model: Folder) -> Folder:
+    """The model on two machines, if it was only in a searcher's memory."""
+    if len(holders := model.files[0].holders) > 1:
+        return model
+    request = m.SaveTrial(view.epoch, view.inventory.locate(model, 0), f"{model.path}-saved/0")
+    stored = await view.call(view.by_id[holders[0]], request)
+    await view.confirm(set(stored.holders))
+    return view.folder(f"{model.path}-saved", [{0: stored}])
+
+
+async def _continue(view: View, layout: Layout, searchers: list[Searcher]) -> Found:
     """Counts the earlier patterns. That is the end, unless a search may find better ones."""
     warm, earlier, problem = view.writer.record.warm_start, view.spec.earlier, layout.problem
     assert warm is not None
     rows = view.inventory.locate(warm.rows, 0)
-    searchers = searchers[: max(1, problem.totals.nnz // samples.LEAST_COUNTED) if earlier else 1]
+    count = max(1, problem.totals.nnz // samples.LEAST_COUNTED) if earlier else 1
+    searchers = searchers[: min(count, len(view.blocks))]
     rescaling = layout.rescaling(earlier)
     calls = [
         view.call(
-            view.blocks[block],
-            m.Continue(view.epoch, _setting(view, layout, block, cuts, ()), rows, earlier, rescaling),
+            node, m.Continue(view.epoch, _setting(view, layout, node, cuts, ()), rows, earlier, rescaling)
         )
-        for block, cuts in zip(
-            searchers, samples.counting_cuts(problem, layout.alike, searchers), strict=True
+        for (node, _), cuts in zip(
+            searchers,
+            samples.counting_cuts(problem, layout.alike, [each.block for each in searchers]),
+            strict=True,
         )
     ]
     if layout.alike and problem.totals.nnz > samples.COUNTED:  # Any of the samples stand for the tensor.
@@ -132,7 +152,7 @@ async def _continue(view: View, layout: Layout, searchers: list[int]) -> Found:
 
 
 def _found(view: View, rank: int) -> Found:
-    found = view.writer.record.searches.get(rank, Found())
+    found = view.unsaved_search or view.writer.record.searches.get(rank, Found())
     return found if all(map(view.inventory.can_read, found.models)) else Found()
 
 
@@ -140,44 +160,50 @@ def _time_left_s(view: View, layout: Layout) -> float | None:
     return left_but_for_s(view, share_after_search(layout.problem))
 
 
-def _trials(view: View, layout: Layout, searchers: list[int], standings: Standings) -> list[Trial]:
+def _trials(view: View, layout: Layout, searchers: list[Searcher], standings: Standings) -> list[Trial]:
     """A searcher that began a trial of this generation in an earlier epoch goes on with it."""
     begun, parents = {}, (None, *range(len(standings.kept)))
-    for block in searchers:
-        trial = view.opened[view.blocks[block]].trials.get(layout.problem.settings.rank)
+    for searcher in searchers:
+        trial = view.opened[searcher.node].trials.get(layout.problem.settings.rank)
         if trial and trial.generation == standings.generations and trial.parent in parents:
-            begun[trial.seed] = block, trial
-    by_block, chosen = (
+            begun[trial.seed] = searcher, trial
+    by_searcher, chosen = (
         dict(begun.values()),
         tournament.choose_trials(layout.problem, standings, len(searchers)),
     )
     others = (trial for trial in chosen if trial.seed not in begun)
-    return [by_block.get(block) or next(others) for block in searchers]
+    return [by_searcher.get(each) or next(others) for each in searchers]
 
 
 async def _generation(
-    view: View, layout: Layout, searchers: list[int], quorum: Quorum, blocks_back: asyncio.Event, found: Found
+    view: View,
+    layout: Layout,
+    searchers: list[Searcher],
+    quorum: Quorum,
+    blocks_back: asyncio.Event,
+    found: Found,
 ) -> Found:
     standings, warm = found.standings, view.writer.record.warm_start
     trials = _trials(view, layout, searchers, standings)
 
-    async def run(block: int, trial: Trial) -> float:
-        has_samples = layout.problem.settings.rank in view.opened[view.blocks[block]].trials
+    async def run(searcher: Searcher, trial: Trial) -> float:
+        node, block = searcher
+        has_samples = layout.problem.settings.rank in view.opened[node].trials
         if not (has_samples or stand_ins.suffice(view, found.absent)):
             await blocks_back.wait()
         parent = (warm.rows if warm else None) if trial.parent is None else found.models[trial.parent]
         located = view.inventory.locate(parent, 0) if parent else None
-        far = [each for each, node in enumerate(view.blocks) if node.zone != view.blocks[block].zone]
+        far = [each for each, holder in enumerate(view.blocks) if holder.zone != node.zone]
         own = samples.training_cuts(layout.problem, layout.alike, block, far)
         common = samples.validation_cuts(layout.problem, layout.alike)
         own, common = (stand_ins.put_in(cuts, found.absent, len(view.blocks)) for cuts in (own, common))
-        setting = _setting(view, layout, block, own, common)
+        setting = _setting(view, layout, node, own, common)
         request = m.RunTrial(
             view.epoch, standings.generations, trial, located, setting, _time_left_s(view, layout)
         )
-        return await view.call(view.blocks[block], request)
+        return await view.call(node, request)
 
-    running = [run(block, trial) for block, trial in zip(searchers, trials, strict=True)]
+    running = [run(searcher, trial) for searcher, trial in zip(searchers, trials, strict=True)]
     if warm and not standings.kept:
         # The quickest to finish scores the earlier result, so that no slow node is waited for.
         scores = await _most_of(running, quorum)
@@ -195,13 +221,15 @@ async def _generation(
         layout.problem.totals.nnz,
     )
 
+    in_memory = view.writer.deferral.lasts
+
     async def keep(searcher: int) -> Folder:
         rank, generation = layout.problem.settings.rank, found.standings.generations
         path = stored_format.folder_path(
             view.epoch, stored_format.LAST_STEP, f"found-{rank}-{generation}-{searcher}"
         )
-        request = m.KeepTrial(view.epoch, rank, f"{path}/0")
-        return view.folder(path, [{0: await view.call(view.blocks[searchers[searcher]], request)}])
+        request = m.KeepTrial(view.epoch, rank, f"{path}/0", in_memory)
+        return view.folder(path, [{0: await view.call(searchers[searcher].node, request)}])
 
     def model(winner: Winner) -> Folder:
         if winner.searcher is None:
@@ -211,14 +239,15 @@ async def _generation(
 
     wanted = sorted(each.searcher for each in winners if each.searcher is not None)
     kept = dict(zip(wanted, await every(map(keep, wanted)), strict=True))
-    await view.confirm({holder for folder in kept.values() for holder in folder.files[0].holders})
+    if not in_memory:
+        await view.confirm({holder for folder in kept.values() for holder in folder.files[0].holders})
     return replace(found, standings=standings, models=tuple(map(model, winners)))
 
 
 def _setting(
     view: View,
     layout: Layout,
-    block: int,
+    searcher: Member,
     training: tuple[samples.Cut, ...],
     validation: tuple[samples.Cut, ...],
 ) -> m.SearchSetting:
@@ -233,8 +262,8 @@ def _setting(
         training=training,
         validation=validation,
         addresses={source: node.address for source, node in sources.items()},
-        distant=frozenset(source for source, node in sources.items() if node.host != view.blocks[block].host),
-        relays=_relays(view, view.blocks[block], common),
+        distant=frozenset(source for source, node in sources.items() if node.host != searcher.host),
+        relays=_relays(view, searcher, common),
     )
 
 

@@ -68,6 +68,16 @@ class KeepTrial(Request[Stored], frozen=True):
     epoch: Epoch
     rank: int
     file: str
+    in_memory: bool = False
+    """Whether the file is only to be served until the epoch ends."""
+
+
+class SaveTrial(Request[Stored], frozen=True):
+    """Saves a model that was kept in memory, under another name."""
+
+    epoch: Epoch
+    kept: Located
+    file: str
 
 
 class EndSearch(Request[None], frozen=True):

@@ -99,6 +99,8 @@ class Versions:
 
     def wants_pin(self) -> bool:
         steps = self._steps
+        if self._view.writer.deferral.lasts:
+            return False
         return (
             self._pin is None and now() - steps.saved_at >= self._gap_s and steps.step + 1 >= self._first_step
         )
@@ -356,6 +358,8 @@ class Versions:
             final = "stopped"
 
         def change(record: JobRecord) -> JobRecord:
+            if found := self._view.unsaved_search:
+                record = replace(record, searches={manifest.rank: replace(found, models=())})
             if final is None:
                 return record.with_version(manifest).pruned()
             return ranks.with_final(writer, record, manifest, final)

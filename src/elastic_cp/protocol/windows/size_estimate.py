@@ -7,18 +7,32 @@ from datetime import date
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.datasets import DatasetRecord
-from elastic_cp.protocol.core.records import Inputs, Source
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.messages import SurveyPiece
 from elastic_cp.protocol.listing.readers import in_turns
 from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored.batches import BATCH_ROWS
 
 LEAST_SHARE = 1 / 32
 """A row that is left out is still read."""
 SAMPLED_FILES = 4
 LEAST_SAMPLED_ROWS = 4 * SAMPLED_FILES * BATCH_ROWS
+
+
+def recorded_rows(dataset: DatasetRecord, job: JobRecord) -> float:
+    """The rows of the job's period by the record, unless a sample must tell what a filter keeps."""
+    assert job.spec is not None
+    options = job.spec.options
+    rows = dataset.rows if options.dated_by else _rows_between(dataset, options)
+    return math.inf if job.lists and rows >= LEAST_SAMPLED_ROWS else rows
+
+
+def _rows_between(dataset: DatasetRecord, options: InputOptions) -> int:
+    first, last = day_of(options.since or date.min), day_of(options.until or date.max)
+    return sum(count for day, count in dataset.rows_by_day.items() if first <= day <= last)
 
 
 async def kept_share(
@@ -32,8 +46,7 @@ async def kept_share(
     own, stored = inputs.schema.dated_mode, dataset.schema and dataset.schema.dated_mode
     if not (stored and (options.since or options.until)) or (own or stored).source != stored.source:
         return 1.0
-    first, last = day_of(options.since or date.min), day_of(options.until or date.max)
-    return sum(count for day, count in dataset.rows_by_day.items() if first <= day <= last) / max(1, rows)
+    return _rows_between(dataset, options) / max(1, rows)
 
 
 def scaled(sources: Sequence[Source], share: float) -> tuple[Source, ...]:

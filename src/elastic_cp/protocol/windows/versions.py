@@ -120,9 +120,13 @@ async def job_inputs(view: View) -> Inputs:
     if (name := named_by(view.spec.inputs)) is None:
         return await fixed_inputs(view)
     writer, registry = view.writer, view.cluster.registry
-    if (inputs := await registry.inputs(writer.record)) is None:
-        pin = Pin(name, existing(name, await current(registry, name))[0].version, view.epoch.number)
-        await writer.write(lambda record: replace(record, pin=pin))
+    inputs, pin = await registry.inputs(writer.record), writer.record.pin
+    # A tiny job's list is written before its completed options, which may have been lost with a leader.
+    if inputs is None or (inputs.sources and not (writer.record.said or writer.record.layout)):
+        if pin is None or pin.epoch != view.epoch.number:
+            rereads = writer.record.rereads + (pin is not None)  # Nodes may have rows of another version.
+            pin = Pin(name, existing(name, await current(registry, name))[0].version, view.epoch.number)
+            await writer.write(lambda record: replace(record, pin=pin, rereads=rereads))
         dataset = await with_lists(view, existing(name, await current(registry, name))[0])
         found, options = await view.cluster.host.threads.compute(
             lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None)

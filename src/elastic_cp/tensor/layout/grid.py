@@ -162,12 +162,17 @@ def plan_shards(
     return Sharding(grid.counts, tuple(per_layer))
 
 
+def is_narrow(sizes: Sequence[int], rank: int) -> bool:
+    """Whether a replica of the shared modes costs a node little."""
+    return (sum(sizes) - max(sizes)) * rank <= CHEAP_REPLICA_FLOATS
+
+
 def threads_for(
     sizes: Sequence[int], total_rows: int, nodes_by_host: Sequence[int], settings: Settings
 ) -> int:
     """How many nodes of a host should share one block, and so one replica. See journal/large-modes.md."""
     shared = sum(sizes) - max(sizes)
-    if not settings.is_poisson or shared * settings.rank <= CHEAP_REPLICA_FLOATS:
+    if not settings.is_poisson or is_narrow(sizes, settings.rank):
         return 1
     wanted, most = ENTRIES_A_SHARED_ROW * shared * sum(nodes_by_host) / total_rows, min(nodes_by_host)
     return min((count for count in range(1, most) if count >= wanted and most % count == 0), default=most)
