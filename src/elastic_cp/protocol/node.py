@@ -36,8 +36,8 @@ from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.listing import messages as listing
 from elastic_cp.protocol.listing.lister import Lister
 from elastic_cp.protocol.listing.manifests import CheckClaims
+from elastic_cp.protocol.load import cell_counts, notes
 from elastic_cp.protocol.load import messages as load
-from elastic_cp.protocol.load import notes
 from elastic_cp.protocol.load.block_store import Keeping
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.labeller import Labeller
@@ -100,7 +100,7 @@ class Roles:
         def shuffler_for(request: load.Prepare | load.Shuffle | load.Resend | load.Deliver) -> Shuffler:
             return of_keys if request.of_keys else shuffler
 
-        labeller = Labeller(session, shuffler, drafts)
+        labeller, cells = Labeller(session, shuffler, drafts), cell_counts.CellTables(session, parts, drafts)
         serving, working, keeping = Serving(session), Working(session), Keeping(session)
         searching, rewriting = Searching(session, searches), Rewriting(session, parts, drafts)
         self._repeatable: dict[type, Handler] = {
@@ -116,6 +116,8 @@ class Roles:
             load.GetSuperseded: of_keys.get_superseded,
             load.ReadStamps: lambda request: notes.read_stamps(reader, request.paths),
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
+            cell_counts.SumCells: cells.sum,
+            cell_counts.DropCells: cells.drop,
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
             GetShareDone: functools.partial(share_done, session),
@@ -162,6 +164,8 @@ class Roles:
                 ("block", "attempt"),
             ),
             PassOn: (functools.partial(pass_on, session), ("checksum",)),
+            cell_counts.CountCells: (cells.count, ()),
+            cell_counts.OpenCells: (cells.open, ("block",)),
             OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),

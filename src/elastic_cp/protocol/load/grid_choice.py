@@ -56,7 +56,7 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
             each
             for each in drafted
             if least <= each.blocks * each.threads <= most or _is_fine(view, inputs, each)
-            if not block_placement.is_given_up(view, each.blocks)
+            if not (each.is_counted or block_placement.is_given_up(view, each.blocks))
         ),
         key=lambda g: len(drafted[g]),
         default=None,

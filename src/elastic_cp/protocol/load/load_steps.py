@@ -18,7 +18,15 @@ from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers
-from elastic_cp.protocol.load import grid_choice, open_steps, room, row_checks, shuffle_steps, sums
+from elastic_cp.protocol.load import (
+    cell_steps,
+    grid_choice,
+    open_steps,
+    room,
+    row_checks,
+    shuffle_steps,
+    sums,
+)
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.admission import admitted, refuse_two_spellings
 from elastic_cp.protocol.load.block_masks import Loaded, masking
@@ -193,6 +201,8 @@ async def _make_room_to_build(view: View, layout: Layout, blocks: Sequence[int])
 async def fill_again(view: View, inputs: Inputs, grid: Grid, blocks: Sequence[int]) -> None:
     if grid.in_hash_order:
         await open_steps.open_blocks(view, _as_loaded(view, inputs), grid, blocks)
+    elif grid.is_counted:
+        await cell_steps.fill_again(view, _as_loaded(view, inputs), grid, blocks)
     else:
         await check_readers(view, inputs.sources)
         await shuffle_steps.shuffle(view, _as_loaded(view, inputs), grid, blocks)
@@ -217,6 +227,8 @@ async def _fill_blocks(view: View, inputs: Inputs) -> Grid:
 
     writer.enter("survey")
     await check_readers(view, inputs.sources)
+    if counted := await cell_steps.fill_blocks(view, inputs):
+        return counted
     vocabularies: dict[int, Labels] = {}
     grid = grid_choice.resume(view, inputs)
     if grid is None or grid_choice.finer(view, inputs, grid):

@@ -118,6 +118,11 @@ class BlockBuilder:
                     offers[shard].users[mode] = counted[mode][start:stop]
         return offers
 
+    def opened(self) -> Opened:
+        """In place of `sort`, for another builder to adopt."""
+        with self._lock:
+            return self._open()
+
     def sums(self) -> Sums | None:
         with self._lock:
             return self._open().sums

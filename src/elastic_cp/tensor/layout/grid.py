@@ -50,6 +50,8 @@ class Grid(msgspec.Struct, frozen=True):
     """How many nodes' cores work on each block."""
     in_hash_order: bool = False
     """Whether the slice mode's parts are equal ranges of its labels' hashes, as a dataset's files are."""
+    is_counted: bool = False
+    """Whether the blocks are built from a dataset's rows as counted by cell, and not from shuffled ones."""
 
     @property
     def blocks(self) -> int:

@@ -56,6 +56,9 @@ class ModeSurvey(msgspec.Struct, frozen=True, eq=False):
     texts: Labels | None = None
     """All that were seen, if they are text and few enough to tell every node."""
 
+    def without_heavy(self) -> "ModeSurvey":
+        return msgspec.structs.replace(self, heavy=self.heavy.take(np.empty(0, np.intp)))
+
     def distinct_seen(self) -> float:
         if len(self.sample.labels) < SAMPLE_LABELS:
             return len(self.sample.labels)

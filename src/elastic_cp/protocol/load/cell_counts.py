@@ -1,0 +1,141 @@
+"""A node's part in loading a dataset without its long mode: it counts its files' rows, and only cells travel.
+
+Each block's cells are added up in a tree of its own, so every node sends its table once and receives about as
+much. The tables last as long as the epoch. See journal/counting-cells-where-they-lie.md.
+"""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from elastic_cp.model.losses import loss_named
+from elastic_cp.protocol.core.ports import Epoch, Refused, Request
+from elastic_cp.protocol.core.tasks import both, every, few_at_a_time
+from elastic_cp.protocol.core.timeline import note_size
+from elastic_cp.protocol.epochs.handouts import Handout, received
+from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.load.drafts import Drafts
+from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, PORTION_ROWS, LocatedTiles, Parts
+from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.blocks.cell_builder import opened_from
+from elastic_cp.tensor.blocks.draft import Draft
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.layout.needs import portion_rows
+from elastic_cp.tensor.scatter.receipts import Stretch
+from elastic_cp.tensor.scatter.row_format import RowFormat
+from elastic_cp.tensor.stored.cell_counter import CellCounter
+from elastic_cp.tensor.stored.file_reader import Portion, steps
+from elastic_cp.tensor.stored.window import Question, Window
+from elastic_cp.tensor.sums.cells import CellCounts, total
+
+BRANCHES = 8
+FEW_CELLS, CELLS_A_ROW, MOST_CELLS = 1 << 20, 32, 1 << 30
+"""A large table must not have far more cells than rows, since their shuffle would then be quicker."""
+BYTES_A_CELL = 16
+"""Of a node's memory, for its table and for those that it adds up."""
+
+
+class CountCells(Request[int | None], frozen=True):
+    """Answered with the rows that were kept, or with None where they have too many cells."""
+
+    epoch: Epoch
+    question: Handout
+    files: tuple[LocatedTiles, ...]
+    rows: int
+    """Of all nodes' files."""
+    is_bound: bool
+    """False once the grid has been chosen for cells."""
+
+
+class SumCells(Request[CellCounts], frozen=True):
+    """One block's cells, of the callee and of the nodes below it."""
+
+    epoch: Epoch
+    grid: Grid
+    block: int
+    below: list[str]
+
+
+class OpenCells(Request[None], frozen=True):
+    """Leaves the node with a draft of the block, as a shuffle of one piece would."""
+
+    epoch: Epoch
+    block: int
+    form: RowFormat
+    loss: str
+    counters: list[str]
+
+
+class DropCells(Request[None], frozen=True):
+    epoch: Epoch
+
+
+class CellTables:
+    def __init__(self, session: Session, parts: Parts, drafts: Drafts) -> None:
+        self._session, self._parts, self._drafts = session, parts, drafts
+        self._own: tuple[Question, CellCounts] | None = None
+
+    async def count(self, request: CountCells) -> int | None:
+        session, parts, located = self._session, self._parts, request.files
+        note_size(session.opened.party, request.rows)
+        question, compute = await received(session, request.question, Question), session.threads.compute
+        columns, rows = question.read_columns, sum(own.tiles.rows for own in located)
+        async with parts.holding_small(located):
+            files = await few_at_a_time((parts.open(own, columns) for own in located), FILES_AT_ONCE)
+            window = await compute(lambda: Window(question, files))
+            counter = await compute(lambda: CellCounter(window))
+            room = min(session.pool.budget, session.host.me.memory_bytes) / BYTES_A_CELL
+            if request.is_bound and counter.cells > max(FEW_CELLS, min(CELLS_A_ROW * rows, room, MOST_CELLS)):
+                return None
+            most_rows = min(PORTION_ROWS, portion_rows(session.pool.budget))
+            due = [
+                (file, step)
+                for file, own in enumerate(located)
+                for step in steps(own.tiles.low, own.tiles.high, own.tiles.rows, most_rows)
+            ]
+
+            async def read(at: int) -> list[Portion]:
+                wanted = [(located[file], files[file], columns) for file, _ in due[at : at + 1]]
+                return await parts.portions(wanted, *due[at][1], session.pool) if wanted else []
+
+            def add(file: int, step: tuple[int, int], portion: Portion) -> None:
+                for cut in portion.cuts(*step):
+                    counter.add(file, cut)
+
+            portions = await read(0)
+            for at, own in enumerate(due):
+                session.share_done = at / len(due)
+                _, portions = await both(compute(partial(add, *own, *portions)), read(at + 1))
+        self._own = question, await compute(counter.finish)
+        return window.kept
+
+    async def sum(self, request: SumCells) -> CellCounts:
+        if self._own is None:
+            raise Refused("stale", "the node has no counted cells")
+        (question, own), compute = self._own, self._session.threads.compute
+        cutting = compute(lambda: own.of_block(question.schema, request.grid, request.block))
+        first, others = await both(cutting, self._sums_of(request))
+        return await compute(lambda: total([first, *others])) if others else first
+
+    async def open(self, request: OpenCells) -> None:
+        form, block, compute = request.form, request.block, self._session.threads.compute
+        parts = await self._sums_of(SumCells(request.epoch, form.grid, block, request.counters))
+        cells = await compute(lambda: total(parts))
+        parts.clear()
+        pool, binary = self._session.pool_for_loading(form.grid, form.rows), loss_named(request.loss).binary
+        opened = await compute(lambda: opened_from(cells, form, block, binary, pool))
+        builder = BlockBuilder(form, block)
+        builder.adopt(opened)
+        self._drafts.by_block[block] = draft = Draft(builder, form.pieces)
+        draft.accept([Stretch(0, 0, opened.rows, cells.unsent)], None)
+
+    async def drop(self, _: DropCells) -> None:
+        self._own = None
+
+    async def _sums_of(self, request: SumCells) -> list[CellCounts]:
+        """Of the nodes below, in a few parts."""
+        size = -(-len(request.below) // BRANCHES) or 1
+        groups = (request.below[at : at + size] for at in range(0, len(request.below), size))
+        return await every(
+            self._session.peers.insist(own[0], replace(request, below=own[1:])) for own in groups
+        )

@@ -1,0 +1,85 @@
+"""Counts a window's rows by cell, without unpacking them. `native/blocks/counts.c` has the loop."""
+
+import math
+
+import numpy as np
+
+from elastic_cp.libraries import address
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call, fresh_bytes
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.scatter.receipts import Unsent
+from elastic_cp.tensor.stored.file_reader import Cut
+from elastic_cp.tensor.stored.window import LEFT_OUT, Question, Window
+from elastic_cp.tensor.sums.cells import QUARTERS, CellCounts, axis_of, first_quarters
+
+
+def columns_of_cells(question: Question) -> dict[str, int] | None:
+    """The stored column of each axis. None unless each row counts 1 and short columns give all modes."""
+    schema, columns = question.schema, {}
+    dated = schema.dated_mode and question.column_of(schema.dated_mode)
+    for mode in sorted(schema.modes, key=lambda mode: not mode.time_part):
+        if (column := question.column_of(mode)) is None or (mode.time_part and column != dated):
+            return None
+        columns[axis_of(mode)] = column
+    return None if schema.value or len(set(columns.values())) < len(columns) else columns
+
+
+class CellCounter:
+    def __init__(self, window: Window) -> None:
+        """Takes no memory for the cells until the first rows come."""
+        self._window, self._labels, places = window, dict[str, Labels](), dict[int, Array]()
+        for axis, column in (columns_of_cells(window.question) or {}).items():
+            codes = np.unique(np.concatenate([own[column] for own in window.codes]))
+            listed = window.lists[column].take(codes := codes[codes != LEFT_OUT])
+            if axis == QUARTERS:
+                listed = Labels(first_quarters(listed.values, window.question.schema))
+            places[column] = np.zeros(len(window.lists[column]) + 1, np.int64)
+            self._labels[axis], places[column][codes] = listed.in_hash_order()
+            if axis == QUARTERS:  # So that a week's cells lie together.
+                quarters, rows = np.unique(listed.values, return_inverse=True)
+                self._labels[axis], places[column][codes] = Labels(quarters), rows
+        self._shape = tuple(map(len, self._labels.values()))
+        self.cells = math.prod(self._shape)
+        self._offsets = {
+            at: own * math.prod(self._shape[n + 1 :]) for n, (at, own) in enumerate(places.items())
+        }
+        self._low_bytes: Array | None = None
+        self._carries: list[Array] = []
+        self._of_file: tuple[int, dict[int, Array]] = -1, {}
+
+    def add(self, file: int, cut: Cut) -> None:
+        if self._low_bytes is None:
+            self._low_bytes = fresh_bytes(self.cells + 1, huge=True)
+        if self._of_file[0] != file:
+            self._of_file = file, self._offsets_of(file)
+        columns = np.array(
+            [(*cut.packed[at], address(own)) for at, own in self._of_file[1].items()], np.int64
+        )
+        is_kept, live = self._window.marks(file, cut)
+        carries, found = np.empty(cut.size, np.uint32), np.zeros(2, np.int64)
+        call("counts_add", columns, len(columns), cut.size, is_kept, self._low_bytes, carries, found)
+        self._carries.append(carries[: found[1]].copy())
+        self._window.count(live, int(found[0]))
+
+    def finish(self) -> CellCounts:
+        counts = np.zeros(self.cells, np.uint8) if self._low_bytes is None else self._low_bytes[: self.cells]
+        cells, carries = np.unique(
+            np.concatenate([np.empty(0, np.uint32), *self._carries]), return_counts=True
+        )
+        if len(cells):
+            counts = counts.astype(np.min_scalar_type(256 * int(carries.max()) + 255))
+            counts[cells] += (256 * carries).astype(counts.dtype)
+        return CellCounts(
+            self._labels, counts.reshape(self._shape), Unsent(self._window.dropped, 0, self._window.seen)
+        )
+
+    def _offsets_of(self, file: int) -> dict[int, Array]:
+        """By the file's own codes, for the columns that make cells or leave rows out."""
+        by_column = {}
+        for column, codes in self._window.codes[file].items():
+            is_left_out = codes == LEFT_OUT
+            if column in self._offsets or is_left_out.any():
+                offsets = self._offsets.get(column, np.zeros(1, np.int64)).take(codes, mode="clip")
+                by_column[column] = np.where(is_left_out, codes, offsets).astype(np.uint32)
+        return by_column

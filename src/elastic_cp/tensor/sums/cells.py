@@ -1,0 +1,110 @@
+"""Rows counted by cell, in a dense table, which stands for them where no mode is long.
+
+Rules:
+- The table has an axis for each column that modes are made from. That of the dated column comes first. It
+  has hours, or quarters of an hour if a mode needs them, so the sums by day and hour follow from it too.
+- Counts are whole numbers, so the order in which tables are added changes nothing.
+"""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.days.calendar import DayHours
+from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
+from elastic_cp.tensor.input.columns.timestamps import time_labels
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.scatter.receipts import Unsent
+from elastic_cp.tensor.source import Batch, Mode, Schema
+from elastic_cp.tensor.sums.tables import Table, joined
+
+QUARTERS = "%quarter"
+"""The dated column's axis. Its labels count quarters of an hour from 1970."""
+CELLS_A_BATCH = 1 << 21
+_QUARTERS_AN_HOUR = 4
+
+
+class CellCounts(msgspec.Struct, frozen=True, eq=False):
+    labels: dict[str, Labels]
+    """By axis. Some may have no row."""
+    counts: np.ndarray
+    unsent: Unsent = Unsent()
+
+    def of_block(self, schema: Schema, grid: Grid, block: int) -> "CellCounts":
+        """The cells that lie in one block of the grid."""
+        labels, counts, parts = dict(self.labels), self.counts, np.unravel_index(block, grid.counts)
+        for at, mode in enumerate(schema.modes):
+            if grid.counts[at] > 1 and len(own := labels[axis := axis_of(mode)]):
+                cells = Labels.from_arrow(_labels_of(own, mode)) if mode.time_part else own
+                rows = np.flatnonzero(grid.parts(at, cells) == parts[at])
+                labels[axis], counts = own.take(rows), counts.take(rows, list(labels).index(axis))
+        return CellCounts(labels, counts, self.unsent)
+
+    def batches(self, schema: Schema) -> Iterator[Batch]:
+        """A row for each cell that is not empty, with its count as the value."""
+        flat, axes = self.counts.reshape(-1), list(self.labels)
+        by_code = [_labels_of(self.labels[axis_of(mode)], mode) for mode in schema.modes]
+        dated_by = schema.dated_mode.name if schema.dated_mode else None
+        for first in range(0, len(flat), CELLS_A_BATCH):
+            if not len(cells := first + np.flatnonzero(flat[first : first + CELLS_A_BATCH] > 0)):
+                continue
+            codes, rest = dict[str, Array](), cells.astype(np.uint32)
+            for axis, size in zip(reversed(axes), reversed(self.counts.shape), strict=True):
+                outer = rest // size  # NumPy's % is several times slower.
+                codes[axis], rest = (rest - size * outer).view(np.int32), outer
+            labels = [
+                _taken(own, codes[axis_of(mode)]) for own, mode in zip(by_code, schema.modes, strict=True)
+            ]
+            timed = [mode.name for mode in schema.modes if mode.time_part]
+            times = (self.labels[QUARTERS].values * QUARTER_S).take(codes[QUARTERS]) if timed else cells
+            seconds = dict.fromkeys(timed, times)
+            yield Batch(labels, flat.take(cells), seconds=seconds, dated_by=dated_by)
+
+    def hours(self) -> DayHours:
+        """Of a table that has dates."""
+        rows = self.counts.sum(axis=tuple(range(1, self.counts.ndim)), dtype=np.int64)
+        return hours_of_quarters(self.labels[QUARTERS].values, rows, rows.astype(np.float64))
+
+
+def axis_of(mode: Mode) -> str:
+    return QUARTERS if mode.time_part else mode.source.lower()
+
+
+def first_quarters(quarters: Array, schema: Schema) -> Array:
+    """For each quarter of an hour, the one under which its rows are counted."""
+    step = 1 if any(mode.time_part == "15min" for mode in schema.modes) else _QUARTERS_AN_HOUR
+    return np.asarray(quarters // step * step)
+
+
+def total(parts: Sequence[CellCounts]) -> CellCounts:
+    """Of one table or more, with the same axes."""
+    if len(parts) == 1:
+        return parts[0]
+    labels = {axis: joined(axis, [part.labels[axis] for part in parts]) for axis in parts[0].labels}
+    most = sum(int(part.counts.max(initial=0)) for part in parts)
+    counts = np.zeros(tuple(map(len, labels.values())), np.min_scalar_type(most))
+    for part in (part for part in parts if part.counts.size):
+        (_, places), *others = ((axis, part.labels[axis].positions_in(own)) for axis, own in labels.items())
+        table = Table(tuple(labels), part.counts)
+        for axis, rows in others:
+            table = table.spread(axis, rows, len(labels[axis]))
+        if np.array_equal(places, np.arange(len(counts))):
+            np.add(counts, table.values, out=counts, casting="unsafe")
+        else:  # Nodes may have other weeks, so spreading this axis could multiply the work.
+            counts[places] += table.values.astype(counts.dtype, copy=False)
+    return CellCounts(labels, counts, sum((part.unsent for part in parts), Unsent()))
+
+
+def _labels_of(by_code: Labels, mode: Mode) -> pa.Array:
+    return time_labels(by_code.values * QUARTER_S, mode.time_part) if mode.time_part else by_code.to_arrow()
+
+
+def _taken(labels: pa.Array, codes: Array) -> pa.Array:
+    if pa.types.is_integer(labels.type) or pa.types.is_dictionary(labels.type):
+        return labels.take(as_arrow(codes))
+    return pa.DictionaryArray.from_arrays(as_arrow(codes), labels, safe=False)
