@@ -2,7 +2,7 @@
 
 Each case runs the weekly job on a local cluster, and asks each result what its report does: the total,
 stations, fares, components, weekdays, hours and patterns. benchmarks/changes.py tries many more weeks without
-fits. `unchanged`, `planted` and `overlapping` generate their taps, and `real` needs the FOLDER.
+fits. `real` needs the FOLDER, and the other cases generate their taps.
 """
 
 import argparse
@@ -17,7 +17,7 @@ import numpy as np
 import pandas as pd
 
 from benchmarks.changes import PLANTED_CHANGE, PLANTED_SIZE, Tally
-from elastic_cp import Cluster, Result, fit, generate_raw
+from elastic_cp import Cluster, Result, fit, generate, generate_raw
 from elastic_cp.client.results.counts import counted
 
 MONDAY = pd.Timestamp("2025-03-03")
@@ -188,6 +188,18 @@ def overlapping(cluster: Cluster, seed: int, trials: int, tallies: Tallies) -> N
             )
 
 
+def lines(cluster: Cluster, seed: int, trials: int, tallies: Tallies) -> None:
+    """Two unchanged weeks of `generate --kind lines`, in which single cards have thousands of taps."""
+    for trial in range(trials):
+        with tempfile.TemporaryDirectory() as folder:
+            one, other = (Path(folder, str(week)) for week in range(2))
+            for week, own in enumerate((one, other)):
+                generate(own, (2000, 20_000)[trial % 2], 60, kind="lines", seed=seed + trial, week=week)
+            found = counted(fit(other, warm_start=fit(one, 8, cluster=cluster), cluster=cluster))
+        tables = [found.compared(by) for by in (*found.modes, "component")]
+        tallies["lines, one earlier week"].unchanged(*tables)
+
+
 def real_weeks(folder: Path, random: np.random.Generator) -> Iterator[tuple[str, pd.DataFrame, list[str]]]:
     """For ever: a week of each feed, with a row for each trip or a count, and how it is fitted."""
     trips = pd.read_csv(folder / "baybikes-2014-trips.csv.gz", parse_dates=["start_time"])
@@ -225,7 +237,13 @@ def real(cluster: Cluster, seed: int, trials: int, tallies: Tallies, folder: Pat
 
 
 def main() -> None:
-    cases = {"unchanged": unchanged, "planted": planted, "overlapping": overlapping, "real": real}
+    cases = {
+        "unchanged": unchanged,
+        "planted": planted,
+        "overlapping": overlapping,
+        "lines": lines,
+        "real": real,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=list(cases))
     parser.add_argument("--data", type=Path, default=Path())

@@ -4,7 +4,7 @@
 
 **The method** is in `client/changes/`, and [docs/comparing.md](../docs/comparing.md) explains it and has the final figures. Counts are quasi-Poisson. A label's deviate is the signed root of the deviance, against the shift of the other labels. Its dispersion is the largest of four estimates, each pooled in classes of size, and their degrees of freedom give Student's t. The allowance is Bonferroni's, for one false report in a hundred.
 
-Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The docs' figures are of the seed 8191, which came after the last change. The seed 6151, one change earlier, gave much the same, but was worse on the bikes' move (94.2% found) and on one earlier week of `generate` (12.5% and 10% listed anything). The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
+Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The seed 8191 came after the last of the steps below, and the docs' figures are of the seed 7919, which came after those of the next section too. The seed 6151, one change earlier, gave much the same, but was worse on the bikes' move (94.2% found) and on one earlier week of `generate` (12.5% and 10% listed anything). The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
 
 ## What each step gave
 
@@ -31,10 +31,25 @@ The first three were made together, so each shows the case that it was made for.
 - **Asking for the full threshold against both the shift and no change** lost every rise in a holiday week. Dropping the second test would list the stations that a fare's fall does not touch.
 - **Judging whole days by the other days alone** listed 2 of the 21 days that `anomalies` had listed in 17 weeks of bike trips. Christmas week has so many odd days that none stands out. A day that is off by 1.5 is therefore listed whatever its score.
 
+## Busy cards, and few earlier weeks
+
+Two kinds of unchanged week still listed something. Both were tuned on the seeds 0 to 199.
+
+| Lists anything, with seven earlier weeks and with one | Before | After, on the seed 7919 |
+|---|---|---|
+| `generate --kind lines` | 23%, 60% | 0%, 2% |
+| Fares vary by 1% a week | 0.8%, 54% | 2.2%, 0% |
+| Some stations vary far more than others | 2%, 11% | 4.8%, 1% |
+
+**Sums alone cannot tell a card from a crowd.** The moves in `lines` last all week, at 8 to 35 times the dispersion of its days. That looked like a signature, but Hangzhou's ratio is 8 to 13, and its real moves look just like lumps. Two rules on sums were worked through, and neither was built. A tail heavy enough for `lines` needs about 18 deviations, where Hangzhou's aim is six. A slack of the total's own deviation is right for a Pareto tail of index 2, but on a network of 12,000 stations it exceeds most stations' whole count, and would hide closures.
+
+So each block now looks at its 128 busiest cards, and the sums carry the most that any has at each label. A change must exceed that. It brought `lines` to 2.5% and 5.8%. A card's count is known only for the whole period, so in a window of eight weeks a steady card's rise is bounded eight times too high. A card for cash fares would then hide everything, so one that is seen at most stations is passed over.
+
+**Few weeks get a prior.** Nothing in two weeks shows how much a fare varies from week to week. A spread of 2% over the root of the earlier weeks is added to the measured one, and among few labels their own spread up to 5%. It decides only what is listed: in the intervals it would make those of random halves hold always. Adding it, rather than taking the larger, brought `lines` from 5.8% to 0.8%, together with 128 cards for 64. It costs power after one week: a move of 15% in 20,000 taps is found in 93% of weeks with counting noise alone and in 38 to 94% otherwise, where it was 82 to 100%. Applied to single days too, it hid a network's closed hour, so it is only for whole weeks.
+
 ## What is left
 
-- With one earlier week, nothing can show a variation that only the fares have from week to week. The changes that are then listed are real, but ordinary.
-- The kind `lines` has single cards with many thousands of taps. When one comes or goes, its station's count really moves, by up to a factor of seven, and is listed. Sums by day and label cannot tell that one card did it.
+- A fit without a mode of cards cannot tell one busy card from many riders.
 - Halves of two of Hangzhou's weeks get intervals that always hold. They allow for how the weeks differ, which both halves share.
 - A move of 18% in Hangzhou is found half the time against two weeks. Its last weeks lead up to the Spring Festival, and the stations' own changes there have a deviation of 3 to 5%.
 
