@@ -6,7 +6,6 @@ from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-import pytest
 
 from tests.simulation import inputs, users
 from tests.simulation.dataset_users import Taps
@@ -36,6 +35,5 @@ def longest_step(files):
         return world.run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an-add-of-many-files-changes-the-leader")
 def test_it_grows_little_with_the_files():
     assert longest_step(300) - longest_step(100) < 200 * MOST_LINES_A_FILE

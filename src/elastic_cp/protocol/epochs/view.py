@@ -7,7 +7,7 @@ import functools
 import itertools
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -44,6 +44,7 @@ from elastic_cp.tensor.layout.grid import Sharding
 
 T = TypeVar("T")
 
+FEW_ITEMS = 64
 REPEATED_ANSWER_S = 1.0
 SILENT_DISK_S = 2.5
 """A job that waits for such a disk then shows a stall."""
@@ -525,6 +526,10 @@ class View:
         """Ends a stall. The coordinator's watch writes it to the ledger."""
         self.state, self.obstacle = state, None
         self.changed.notify()
+
+    async def going_through(self, items: Sized, work: Callable[[], T]) -> T:
+        """Does work that grows with the `items`: for many on a thread, since the loop renews the lease."""
+        return await self.cluster.host.threads.quick(work) if len(items) > FEW_ITEMS else work()
 
     async def call(self, member: Member, request: Request[T]) -> T:
         return await self.down.insist(member.address, request)

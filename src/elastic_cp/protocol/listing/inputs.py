@@ -36,8 +36,9 @@ async def fixed_inputs(view: View) -> Inputs:
     found, start = await described(view, sources, claimed), record.warm_start
     if not found:
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    schema = batch_reader.merge_schemas(
-        found, view.spec.options, start.modes if start and view.spec.assigns else None
+    fitted = start.modes if start and view.spec.assigns else None
+    schema = await view.going_through(
+        found, lambda: batch_reader.merge_schemas(found, view.spec.options, fitted)
     )
     return await fix(view, sources, schema)
 

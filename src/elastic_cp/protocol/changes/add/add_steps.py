@@ -21,10 +21,12 @@ from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.protocol.windows.versions import existing
 from elastic_cp.tensor.input.batch_reader import merge_schemas
+from elastic_cp.tensor.input.columns.agreement import Found
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import VOCABULARY_BYTES, VOCABULARY_LABELS, Survey, estimate_sizes
 from elastic_cp.tensor.scatter.row_format import Settling
+from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.stored import facts, schemas
 from elastic_cp.tensor.stored.columns import columns_of, stored_form
 
@@ -65,10 +67,14 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
     emptied = await identity.trimmed_to_nothing(
         view, dataset, notes, [s for s in sources if s.file.path in empty]
     )
-    erased = erased_folders.known(sources, {own.path for own in notes.added}, notes.erased, dataset.salt)
-    wanted, recognized = await _to_read(
-        view, dataset, notes, [s for s in sources if s.file.path not in empty | erased], emptied
-    )
+
+    def with_rows() -> list[Source]:
+        stored = {own.path for own in notes.added}
+        left_out = empty | erased_folders.known(sources, stored, notes.erased, dataset.salt)
+        return [own for own in sources if own.file.path not in left_out]
+
+    candidates = await view.going_through(sources, with_rows)
+    wanted, recognized = await _to_read(view, dataset, notes, candidates, emptied)
     looked_at = empty | {source.file.path for source in wanted}
     found = await listing.described(
         view,
@@ -82,19 +88,28 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
     await view.writer.write(lambda record: replace(record, changed=begun))
     if not (found or read):
         raise InputError(f"{some([source.file.path for source in sources])}: there are no entries")
-    schemas.refuse_dates_among_times(found, dataset.schema)
+    schema = await view.going_through(found, lambda: _merged(dataset, notes, found, options))
     if read:
-        columns = read.schema if notes.has_all_facts else facts.with_precision(read.schema, by_minute=True)
-        with spellings.advice_for_later_adds(dataset):
-            schema = facts.merged_with_stored(dataset.name, columns, found, options)
         if not has_rows:
             return recognized
-        schema = schemas.for_adding(schema, columns, read.long_mode)
+        schema = schemas.for_adding(schema, _stored_columns(read.schema, notes), read.long_mode)
         schema = await spellings.with_stored_clocks(view, dataset, schema, notes.has_all_facts)
-    else:
-        schemas.refuse_unused_format(schema := merge_schemas(found, options), options)
     await listing.fix(view, wanted, schema, read, recognized)
     return recognized
+
+
+def _merged(dataset: DatasetRecord, notes: Notes, found: Found, options: InputOptions) -> Schema:
+    """The one schema of the files, which must agree with each other and with the stored ones."""
+    schemas.refuse_dates_among_times(found, dataset.schema)
+    if dataset.schema is None:
+        schemas.refuse_unused_format(schema := merge_schemas(found, options), options)
+        return schema
+    with spellings.advice_for_later_adds(dataset):
+        return facts.merged_with_stored(dataset.name, _stored_columns(dataset.schema, notes), found, options)
+
+
+def _stored_columns(columns: Schema, notes: Notes) -> Schema:
+    return columns if notes.has_all_facts else facts.with_precision(columns, by_minute=True)
 
 
 async def _to_read(
