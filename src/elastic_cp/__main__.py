@@ -10,7 +10,7 @@ from elastic_cp.cluster.processes import parent_process
 
 def main() -> None:
     # A wrong guess costs only time.
-    if {*sys.argv[1:2]} & {"fit", "dataset", "assign", "anomalies", "inspect", "verify"}:
+    if {*sys.argv[1:2]} & {"fit", "refresh", "dataset", "assign", "anomalies", "inspect", "verify"}:
         gc.set_threshold(100_000)  # Imports make many objects, and no garbage.
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Idle threads would spin on the nodes' cores.
     needs_nodes = sys.argv[1:2] == ["fit"] and not any(each.startswith("--cluster") for each in sys.argv)

@@ -17,7 +17,7 @@ def test_a_second_run_starts_from_the_week_before_and_a_bad_one_changes_nothing(
     def weekly(week, options=""):
         stand_ins = f'date() {{ command date "${{@/last Sunday/{SUNDAYS[week]}}}"; }}\n'
         stand_ins += f'elastic-cp() {{ {shlex.join(COMMAND)} "$@"; }}\n'
-        text = stand_ins + script.replace('"$@")', f'"$@" {options})')
+        text = stand_ins + script.replace('"$@"', f'"$@" {options}')
         status = subprocess.run(["bash", "-c", text], cwd="results", env=os.environ | settings).returncode
         return status, json.loads((desk / "results/latest/result.json").read_text())
 
@@ -37,7 +37,7 @@ def test_a_second_run_starts_from_the_week_before_and_a_bad_one_changes_nothing(
     assert again["dates"][::13] == ["2025-03-17", "2025-03-30"]
     kept = run_json("dataset", "show", "taps", "--cluster", "team")["rows"]
     assert kept == again["total"] == len(with_outage(taps(2))) + len(taps(3))
-    assert all(job["change"] for job in run_json("jobs", "--cluster", "team"))
+    assert len(run_json("jobs", "--cluster", "team")) == 4
     assert weekly("week-2", "--time-limit 0.0001") == (3, again)
     (desk / "results/before").unlink()  # As the script of earlier releases leaves the folder.
     assert weekly("week-2") == (2, again)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-from datetime import timedelta
+from datetime import date, timedelta
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access.datasets import delete_dataset
@@ -15,6 +15,8 @@ from tests.simulation.stored_datasets import NAME
 
 FILTERED = range(3 * 10**8, 3 * 10**8 + 10**6)
 """In these seeds of each kind the dataset has a filter, so that it and its jobs have files of lists."""
+REFRESHING = range(2 * 10**8, 2 * 10**8 + 10**6)
+"""In these, most adds are refreshes."""
 POINTS = [
     *[("swap", "datasets/")] * 6,
     *[("write", "dataset-")] * 4,
@@ -40,6 +42,8 @@ class AimedFaults(Faults):
     """A change is over in a moment, so few faults would meet one by chance."""
 
     def _point(self):
+        if self._world.seed % seeds.ZONED_FROM in REFRESHING and self._draw.random() < 0.3:
+            return self._draw.choice(("request", "reply")), self._draw.choice(("AwaitSaves", "Put", "Build"))
         return self._draw.choice(POINTS) if self._draw.random() < 0.8 else super()._point()
 
 
@@ -95,7 +99,12 @@ def _steps(world, draw):
         if kind in ("add", "again", "bad"):
             nights = min(nights + (kind == "add") * draw.randint(1, 2), len(paths))
             given = paths[draw.choice((0, 0, nights - 1)) : nights] + [taps.feed.bad_file] * (kind == "bad")
-            yield taps.add(given, upload=draw.random() < 0.2)
+            if world.seed % seeds.ZONED_FROM in REFRESHING and draw.random() < 0.7:
+                until = draw.choice((None, None, day(4 * nights)))
+                since = min(day(nights), until or date.max)
+                yield taps.refresh(given, since, until, upload=draw.random() < 0.2, keep=draw.random() < 0.3)
+            else:
+                yield taps.add(given, upload=draw.random() < 0.2)
         elif kind == "drop":
             yield taps.drop(day(2 * nights))
         elif kind == "erase":

@@ -4,6 +4,7 @@ import functools
 import secrets
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.datasets import dataset_record, delete_dataset
@@ -30,6 +31,7 @@ _read_piece = batch_reader.read_piece
 _batches = functools.cache(lambda *arguments: list(_read_piece(*arguments)))
 
 NO_RIDER = "7654321987"
+ADDING = Settings(rank=1, loss="gaussian", seed=-1)
 
 
 class Taps:
@@ -57,10 +59,20 @@ class Taps:
         return self._world.datasets.records.get(NAME)
 
     async def add(self, paths, *, upload=False):
+        return await self._submit(*self._add(paths, upload))
+
+    async def refresh(self, paths, since, until=None, *, upload=False, keep=False):
+        paths, options, uploads, change = self._add(paths, upload)
+        change = replace(change, before=None if keep else since, yes=True)
+        add = Spec(inputs=paths, options=InputOptions.for_new_job(options), settings=ADDING, change=change)
+        window = {"modes": inputs.MODES, "since": since, "until": until}
+        return await self._submit((f"dataset:{NAME}",), window, uploads, add=add)
+
+    def _add(self, paths, upload):
         uploads = files.list_share(tuple(paths), None, str, slice(None))[1] if upload else ()
         options = self.feed.options | ({"where": [self.filter]} if self.hidden else {})
         change = Change(dataset=NAME, no_key=not self.feed.has_key, reverts=self.feed.options.get("reverts"))
-        return await self._submit(tuple(paths), options, uploads, change=change)
+        return tuple(paths), options, uploads, change
 
     async def drop(self, before):
         return await self._submit((), {}, change=Change(dataset=NAME, before=before, yes=True))
@@ -95,13 +107,15 @@ class Taps:
         self.check_stored_rows()
         await users.see_through(world)
 
-    async def _submit(self, paths, options, uploads=(), **spec):
+    async def _submit(self, paths, options, uploads=(), change=None, **spec):
         world = self._world
         world.counts["jobs"] += 1
         settings = Settings(
             rank=counting.RANK, period=2, batch=100, pull=0, ridge=0.0, seed=world.counts["jobs"]
         )
-        spec = Spec(inputs=paths, options=InputOptions.for_new_job(options), settings=settings, **spec)
+        spec = Spec(
+            inputs=paths, options=InputOptions.for_new_job(options), settings=settings, change=change, **spec
+        )
         return await world.control.submit(spec, uploads)
 
     def _unfinished(self, world):

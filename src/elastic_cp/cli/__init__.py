@@ -20,6 +20,7 @@ from elastic_cp.cli import (
     erase_command,
     fit_commands,
     jobs,
+    refresh_command,
     results,
 )
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
@@ -30,7 +31,14 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 
 _LISTS = ("--modes", "--key", "--columns", "--missing", "--closed", "--unknown", "--fix", "--by")
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Fit": (fit_commands.demo, data.generate, data.inspect, fit_commands.fit, fit_commands.submit),
+    "Fit": (
+        fit_commands.demo,
+        data.generate,
+        data.inspect,
+        fit_commands.fit,
+        fit_commands.submit,
+        refresh_command.refresh,
+    ),
     "Results": (
         results.export,
         results.verify,

@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import msgspec
 import typer
@@ -18,11 +18,40 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.datasets import DatasetFacts
     from elastic_cp.protocol.core.datasets import Changed
 
+T = TypeVar("T")
+
 app = typer.Typer(no_args_is_help=True, help="Keep rows on a cluster, and fit them as dataset:NAME.")
 
-_Name = Annotated[str, Argument(metavar="NAME")]
-_Yes = Annotated[
+Name = Annotated[str, Argument(metavar="NAME")]
+Yes = Annotated[
     bool, Option("--yes", help="Confirm a drop of over half of the days, and of more than seven.")
+]
+NoKey = Annotated[
+    bool,
+    Option("--no-key", help="Every row counts, although a column that is not stored seems to be an id."),
+]
+EqualRows = Annotated[
+    bool | None,
+    Option(
+        "--equal-rows-are-usual/--equal-rows-are-rare",
+        help="Without a key: whether to take rows that equal stored ones, from now on.",
+        show_default=False,
+    ),
+]
+Moved = Annotated[
+    list[str] | None,
+    Option(
+        metavar="OLD/=NEW/",
+        help="With a key: sort a moved folder's files by its new path.",
+    ),
+]
+Reverts = Annotated[
+    bool | None,
+    Option("--reverts/--no-reverts", help="With a key: whether a corrected row that comes again counts."),
+]
+SettledBefore = Annotated[
+    str | None,
+    Option(metavar="DATE", help="With a key, if an add asks: the first day that may still be corrected."),
 ]
 _DryRun = Annotated[bool, Option("--dry-run", help="Only say what would go.")]
 
@@ -37,7 +66,7 @@ def _ask(question: str) -> None:
         raise InputError("that was not confirmed, so nothing was changed")
 
 
-def confirmed(change: Callable[[bool], "Changed"], yes: bool) -> "Changed":
+def confirmed(change: Callable[[bool], T], yes: bool) -> T:
     """Makes a change, which is told `yes`. At a terminal, a large drop is asked about and not refused."""
     try:
         return change(yes)
@@ -48,6 +77,10 @@ def confirmed(change: Callable[[bool], "Changed"], yes: bool) -> "Changed":
 
         _ask(f"{str(error).removesuffix(CONFIRM)}Go on?")
     return change(True)
+
+
+def moves(given: list[str] | None) -> dict[str, str]:
+    return dict(map(_move, given or ()))
 
 
 def _move(text: str) -> tuple[str, str]:
@@ -61,41 +94,19 @@ def _move(text: str) -> tuple[str, str]:
 @app.command()
 @p.with_flags
 def add(
-    name: _Name,
+    name: Name,
     inputs: p.Inputs,
     cluster: p.ClusterPath,
     flags: p.ReadingFlags,
-    no_key: Annotated[
-        bool,
-        Option("--no-key", help="Every row counts, although a column that is not stored seems to be an id."),
-    ] = False,
-    equal_rows_are_usual: Annotated[
-        bool | None,
-        Option(
-            "--equal-rows-are-usual/--equal-rows-are-rare",
-            help="Without a key: whether to take rows that equal stored ones, from now on.",
-            show_default=False,
-        ),
-    ] = None,
+    no_key: NoKey = False,
+    equal_rows_are_usual: EqualRows = None,
     drop_before: Annotated[
         str | None, Option(metavar="DATE", help="Also drop the days before this, in the same version.")
     ] = None,
-    yes: _Yes = False,
-    moved: Annotated[
-        list[str] | None,
-        Option(
-            metavar="OLD/=NEW/",
-            help="With a key: sort a moved folder's files by its new path.",
-        ),
-    ] = None,
-    reverts: Annotated[
-        bool | None,
-        Option("--reverts/--no-reverts", help="With a key: whether a corrected row that comes again counts."),
-    ] = None,
-    settled_before: Annotated[
-        str | None,
-        Option(metavar="DATE", help="With a key, if an add asks: the first day that may still be corrected."),
-    ] = None,
+    yes: Yes = False,
+    moved: Moved = None,
+    reverts: Reverts = None,
+    settled_before: SettledBefore = None,
     upload: p.Upload = None,
     submitter: p.Submitter = None,
     priority: p.Priority = False,
@@ -113,7 +124,7 @@ def add(
                 equal_rows_are_usual=equal_rows_are_usual,
                 drop_before=drop_before,
                 yes=yes,
-                moved=dict(map(_move, moved or ())),
+                moved=moves(moved),
                 reverts=reverts,
                 settled_before=settled_before,
                 upload=upload,
@@ -142,7 +153,7 @@ def list_all(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
 
 
 @app.command()
-def show(name: _Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
+def show(name: Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     """Show a dataset's version, columns, size and copies, and the rows of each day."""
     with showing_stalls(cluster) as connected:
         facts = connected.dataset(name).show()
@@ -213,10 +224,10 @@ def _notes(facts: "DatasetFacts") -> Iterator[str]:
 
 @app.command()
 def drop(
-    name: _Name,
+    name: Name,
     cluster: p.ClusterPath,
     before: Annotated[str, Option(metavar="YYYY-MM-DD", help="The first date to keep.")],
-    yes: _Yes = False,
+    yes: Yes = False,
     dry_run: _DryRun = False,
     dated_by: p.DatedBy = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
@@ -240,7 +251,7 @@ def drop(
 
 @app.command()
 def unload(
-    name: _Name,
+    name: Name,
     cluster: p.ClusterPath,
     week: Annotated[str, Option(metavar="YYYY-MM-DD", help="Any of its days, from Monday to Sunday.")],
     dated_by: p.DatedBy = None,
@@ -257,7 +268,7 @@ def unload(
 
 @app.command()
 def erase(
-    name: _Name,
+    name: Name,
     cluster: p.ClusterPath,
     labels: p.Labels,
     exact_labels: p.OtherSpellings = False,
@@ -288,7 +299,7 @@ def erase(
 
 @app.command()
 def reopen(
-    name: _Name,
+    name: Name,
     cluster: p.ClusterPath,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
@@ -301,7 +312,7 @@ def reopen(
 
 @app.command()
 def delete(
-    name: _Name,
+    name: Name,
     cluster: p.ClusterPath,
     yes: Annotated[bool, Option("--yes", help="Do not ask at a terminal.")] = False,
 ) -> None:

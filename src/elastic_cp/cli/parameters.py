@@ -194,16 +194,27 @@ class ReadingFlags:
 
 
 @dataclasses.dataclass(frozen=True)
-class InputFlags(ReadingFlags):
+class _PeriodFlags:
     since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
     until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
+
+
+@dataclasses.dataclass(frozen=True)
+class _PublicFlags(ReadingFlags):
     public: Annotated[
         str | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")
     ] = None
 
 
 @dataclasses.dataclass(frozen=True)
-class FitFlags(InputFlags):
+class InputFlags(_PeriodFlags, _PublicFlags):
+    pass
+
+
+@dataclasses.dataclass(frozen=True)
+class RefreshFlags(_PublicFlags):
+    """Those of a fit, but for its period."""
+
     loss: Annotated[
         str | None,
         _model(
@@ -237,6 +248,11 @@ class FitFlags(InputFlags):
     batch: Annotated[int | None, _tuning(help="Nonzeros a mini-batch.")] = None
     pull: Annotated[float | None, _tuning(help="The strength of the pull toward the center.")] = None
     owners: Annotated[int | None, _tuning(help="Nodes that share the rows that all workers use.")] = None
+
+
+@dataclasses.dataclass(frozen=True)
+class FitFlags(_PeriodFlags, RefreshFlags):
+    pass
 
 
 def files_by_mode(option: str, given: list[str]) -> dict[str, str]:

@@ -468,6 +468,7 @@ class Node:
                     log.info("job %s: epoch %d has ended", job, roles.session.epoch.number)
                 roles.session.scope.close()
                 if retention.idle:
+                    self._store.late.end(job)
                     self._has_freed_blocks |= bool(roles.session.blocks or roles.drafts.report())
                     self._roles.pop(job).searches.keep_only(())
         for job, retention in retentions.items():

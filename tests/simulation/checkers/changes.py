@@ -47,6 +47,8 @@ class ChangeChecker:
         self._submitted = {}
         """By job: its spec, and the version then."""
         self._made = {}
+        self._loaded = {}
+        """By job: the contents that it has last been held against."""
         self._confirmed = set()
         self._purged_in = 0
 
@@ -65,10 +67,20 @@ class ChangeChecker:
         options = job.spec.options
         if version < self._submitted[job.id][1]:
             self._world.complain(f"D2: job {job.id} reads version {version}, and began after a later one")
-        return Tensor(self.versions[version].window(options.since, options.until))
+        if job.spec.add and not job.is_added:  # That it is the committed one is checked at its confirmation.
+            contents = self._after(self.versions[min(version, len(self.versions)) - 1], job.id)
+        else:
+            contents = self.versions[version]
+        self._loaded[job.id] = contents
+        return Tensor(contents.window(options.since, options.until))
+
+    def _change_of(self, job):
+        """The spec of its add, if it is a refresh."""
+        spec = self._submitted[job][0]
+        return spec.add or spec
 
     def _after(self, contents, job):
-        if (spec := self._submitted[job][0]).change.clears:
+        if (spec := self._change_of(job)).change.clears:
             return contents
         erased = [*self.erasures.get(spec.settings.seed, ()), *(self._hidden if spec.inputs else ())]
         return contents.after(self._feed, spec.inputs, spec.change.before, erased)
@@ -92,11 +104,13 @@ class ChangeChecker:
         job, world = record.changes[-1].job, self._world
         if job in self._made:
             world.complain(f"D1: job {job} has made two versions")
-        if self._feed.bad_file in self._submitted[job][0].inputs:
+        if self._feed.bad_file in self._change_of(job).inputs:
             world.complain(f"D1: job {job} has made a version with a bad file")
             return self.versions[-1]
-        if (before := self._submitted[job][0].change.before) and not record.rows:
+        if (before := self._change_of(job).change.before) and not record.rows:
             world.complain(f"D1: job {job} has dropped before {before}, and left no row")
+        if self._submitted[job][0].add and job not in self._loaded:
+            world.complain(f"D1: refresh {job} has made a version before its period was accepted")
         self._made[job] = record.version
         world.counts["versions of datasets"] += 1
         return self._after(self.versions[-1], job)
@@ -105,7 +119,14 @@ class ChangeChecker:
         self._submitted.setdefault(job.id, (job.spec, len(self.versions) - 1))
         if job.state == "failed":
             self._check_failure(job)
-        if job.spec.change and job.state == "converged" and job.id not in self._confirmed:
+        if job.spec.add and job.manifests and not job.is_added:
+            self._world.complain(f"D1: refresh {job.id} has a result, and its add is not confirmed")
+        if job.is_added and job.layout and self._loaded[job.id] != self.versions[job.layout.dataset.version]:
+            self._world.complain(
+                f"D2: refresh {job.id} fits other rows than those of the version that it names"
+            )
+        is_confirmed = job.is_added or (job.spec.change and job.state == "converged")
+        if is_confirmed and job.id not in self._confirmed:
             self._confirmed.add(job.id)
             version = job.changed.version
             is_known = self._submitted[job.id][1] <= version < len(self.versions)
@@ -117,28 +138,35 @@ class ChangeChecker:
     def _check_failure(self, job):
         spec, since = self._submitted[job.id]
         versions = self.versions[since:]
-        if job.id in self._made:
-            has_cause = False
-        elif spec.change and "No space left on device" in job.reason:
+        if job.change and job.id not in self._made and "No space left on device" in job.reason:
             return
-        elif not spec.change:
-            has_cause = not all(each.window(spec.options.since, spec.options.until) for each in versions)
+        if spec.add and not job.is_added:
+            would_be = [
+                self._after(each, job.id) for each in versions if self._feed.bad_file not in spec.add.inputs
+            ]
+            has_cause = self._is_refused(job, spec.add, versions) or self._is_refused(job, spec, would_be)
+        else:
+            has_cause = self._is_refused(job, spec, versions)
+        if not (has_cause and job.bad_input) or (job.change and job.id in self._made):
+            self._world.complain(f"D1: job {job.id} has failed without cause: {job.reason}")
+
+    def _is_refused(self, job, spec, versions):
+        """Whether one of the versions gives that fit or change cause."""
+        if not spec.change:
             if empty := re.match(r"the input has no rows on \w+ ([-0-9]+)", job.reason):
-                has_cause = not all(each.serves(date.fromisoformat(empty[1])) for each in versions)
-        elif "so a drop before it would leave nothing" in job.reason:
-            has_cause = not all(each.window(spec.change.before, None) for each in versions)
-        elif "cannot tell which rows they correct" in job.reason:
-            has_cause = self._feed.has_key and any(
+                return not all(each.serves(date.fromisoformat(empty[1])) for each in versions)
+            return not all(each.window(spec.options.since, spec.options.until) for each in versions)
+        if "so a drop before it would leave nothing" in job.reason:
+            return not all(each.window(spec.change.before, None) for each in versions)
+        if "cannot tell which rows they correct" in job.reason:
+            return self._feed.has_key and any(
                 path > min(set(spec.inputs) - each.files, default=path) and each.before > date.min
                 for each in versions
                 for path in each.files.difference(spec.inputs)
             )
-        elif self._feed.bad_file in spec.inputs and "torn.parquet" in job.reason:
-            has_cause = True
-        else:
-            has_cause = not all(each.files for each in versions[bool(spec.inputs) :])
-        if not (has_cause and job.bad_input):
-            self._world.complain(f"D1: job {job.id} has failed without cause: {job.reason}")
+        if self._feed.bad_file in spec.inputs and "torn.parquet" in job.reason:
+            return True
+        return not all(each.files for each in versions[bool(spec.inputs) :])
 
     def _check_purged(self, names):
         """But for copies that an old disk has brought back."""

@@ -91,7 +91,7 @@ class DatasetChecker:
         for job in self._world.records.values():
             fixed = self._world.ledger.entries.get(f"inputs/{job.id}/{job.run}")
             read = given_up and fixed and decode(fixed, Inputs).dataset
-            is_reading = read and read.name == record.name and job.state not in ENDED and not job.spec.change
+            is_reading = read and read.name == record.name and job.state not in ENDED and not job.change
             if is_reading and given_up & self._versions[read.name, read.version]:
                 self._world.complain(
                     f"D2: files of version {read.version} are let go while {job.id} reads it"

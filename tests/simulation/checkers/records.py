@@ -39,7 +39,7 @@ def kept_files(record):
         folders += filter(None, (record.layout.dictionaries, record.layout.blocks))
     if record.warm_start:
         folders.append(record.warm_start.rows)
-    if record.lists and not (record.spec.change and record.state in ENDED):
+    if record.lists and not (record.change and record.state in ENDED):
         folders.append(record.lists)
     folders += record.quotes
     files = {upload.name: upload.stored for upload in record.uploads if record.state not in FINISHED}

@@ -4,18 +4,20 @@ import contextlib
 import functools
 import getpass
 import os
+import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from datetime import timedelta
+from datetime import date, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 
 import msgspec
 
+from elastic_cp import objects
 from elastic_cp.client import scratch
-from elastic_cp.client.api import public
+from elastic_cp.client.api import public, refresh
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge
-from elastic_cp.client.api.datasets import Dataset
+from elastic_cp.client.api.datasets import Dataset, change_of_add, telling_large_drops
 from elastic_cp.client.api.fix_checks import modes_to_fix
 from elastic_cp.client.api.fixed_result import FixedResult, OnOpenDates
 from elastic_cp.client.api.job import Job, look_at_all, look_at_unended, look_up
@@ -35,13 +37,14 @@ from elastic_cp.client.options import (
     with_list_read,
 )
 from elastic_cp.client.results.kept_sums import to_hand_on
-from elastic_cp.client.status import Node, Status, too_few_machines
+from elastic_cp.client.results.staging_folder import check_destination
+from elastic_cp.client.status import Node, OnStatus, Status, too_few_machines
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.processes.run_queue import ask_kernel
-from elastic_cp.errors import InputError, require_local
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import backups, datasets, machine_removal
@@ -160,6 +163,70 @@ class Cluster:
         Files are sent to the cluster if its nodes cannot see them, or if `upload` says so.
         A ledger that is away gets `stall_timeout`, or 30 s.
         """
+        return self._submit(data, rank, warm_start, upload, stall_timeout, options)
+
+    def refresh(
+        self,
+        dataset: str,
+        data: Any,
+        weeks: int,
+        out: Location,
+        *,
+        warm_start: Result | Location | None = None,
+        rank: Ranks | None = None,
+        until: date | str | None = None,
+        keep: bool = False,
+        yes: bool = False,
+        no_key: bool = False,
+        equal_rows_are_usual: bool | None = None,
+        moved: Mapping[str, Location] | None = None,
+        reverts: bool | None = None,
+        settled_before: date | str | None = None,
+        upload: bool | None = None,
+        omit: Sequence[str] = (),
+        overwrite: bool = False,
+        stall_timeout: float = STALL_TIMEOUT_S,
+        on_status: OnStatus | None = None,
+        **options: Any,
+    ) -> Result:
+        """Adds `data` to a dataset, fits the `weeks` that end on `until` or last Sunday, and exports them.
+
+        Earlier days are dropped unless you `keep` them. It is one job, and safe to repeat and to interrupt.
+        A refusal changes nothing. The other arguments are those of `Dataset.add` and of `fit`.
+        """
+        began, stored = time.monotonic(), self.dataset(dataset)
+        since, last = refresh.period(weeks, until)
+        given = refresh.checked_options(options, since, last)
+        earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
+        with objects.patience(stall_timeout):
+            overwrite = overwrite or refresh.is_repeated(out, stored.name, since, last)
+            check_destination(out, overwrite)
+        record = self._within(stall_timeout, lambda: self._control.registry.dataset(stored.name))
+        of_add, of_fit = refresh.divided(given, earlier, is_first=not (record and record.exists))
+        told = yes, no_key, equal_rows_are_usual, moved, reverts, settled_before
+        change = change_of_add(stored.name, None if keep else since, *told)
+        with stored._spec_of_add(data, change, of_add) as add:
+            job = self._submit(stored, rank, earlier, upload, stall_timeout, of_fit, add)
+        with telling_large_drops(), refresh.telling_what_is_kept(job):
+            return job.finish(
+                out,
+                omit=omit,
+                overwrite=overwrite,
+                stall_timeout=stall_timeout,
+                began=began,
+                on_status=on_status,
+            )
+
+    def _submit(
+        self,
+        data: Any,
+        rank: Ranks | None,
+        warm_start: Result | Location | None,
+        upload: bool | None,
+        stall_timeout: float | None,
+        options: Options,
+        add: Spec | None = None,
+    ) -> Job:
         earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
         if earlier:
             rank, options = earlier.rank if rank is None else rank, warm.continued(earlier, options)
@@ -187,6 +254,7 @@ class Cluster:
             spec = Spec(
                 inputs=tuple(paths),
                 options=reading,
+                add=add,
                 assigns=assigned,
                 open_parts=earlier.open_parts if isinstance(earlier, OnOpenDates) else None,
                 earlier=warm.figures_of(earlier, settings) if earlier and not assigned else None,
@@ -202,7 +270,8 @@ class Cluster:
                 notes=notes | (warm.notes_on(earlier, values.get("read_alike", False)) if earlier else {}),
             )
             sums = to_hand_on(earlier, reading.since, reading.until) if earlier and not assigned else None
-            return self._send(spec, paths_in(data) is None or upload, stall_timeout, rows, sums)
+            is_table = "from_memory" in add.notes if add else paths_in(data) is None
+            return self._send(spec, is_table or upload, stall_timeout, rows, sums)
 
     def _send(
         self,
@@ -215,15 +284,22 @@ class Cluster:
         control = self._control if stall_timeout is None else self._control.with_stall_timeout(stall_timeout)
         if not self.config.is_local:
             self._run(control.until_assembled())
-        if name := named_by(spec.inputs):
-            dataset = self._run(datasets.dataset_record(control, name))
+        name, reader = named_by(spec.inputs), spec.add or spec
+        if spec.add and name:  # The first refresh begins its dataset.
+            dataset = self._run(control.registry.dataset(name))
+        else:
+            dataset = self._run(datasets.dataset_record(control, name)) if name else None
+        if dataset and dataset.exists:
             spec, sifted, sums = self._run(
                 without_erased(control, dataset, spec, rows[1] if rows else {}, sums)
             )
             spec = warm.with_fewer_rows(spec, rows[1], sifted) if rows else spec
             rows = rows and (rows[0], sifted)
-        if uploads := [] if name else self._uploads(control, list(spec.inputs), upload):
-            manifests.check_here(spec.inputs, uploads, spec.options)
+        if uploads := [] if name and not spec.add else self._uploads(control, list(reader.inputs), upload):
+            manifests.check_here(reader.inputs, uploads, reader.options)
+        if spec.add:
+            options = self._with_zone_rules(control, spec.add.options, name)
+            spec = msgspec.structs.replace(spec, add=msgspec.structs.replace(spec.add, options=options))
         if spec.inputs:
             options = self._with_zone_rules(
                 control, spec.options, spec.change.dataset if spec.change else name

@@ -1,6 +1,7 @@
 """Rows that a cluster keeps, so that later fits need not read their files again."""
 
-from collections.abc import Callable, Iterable, Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from datetime import date
 from typing import Any, Unpack
 
@@ -96,6 +97,16 @@ class Dataset:
         `reverts` says once whether the feed takes corrections back, by sending a corrected row again.
         `settled_before` is the first day that the feed may still correct, where an add asks for it.
         """
+        change = change_of_add(
+            self.name, drop_before, yes, no_key, equal_rows_are_usual, moved, reverts, settled_before
+        )
+        with self._spec_of_add(data, change, options) as spec:
+            job = self._submit(spec, "from_memory" in spec.notes or upload, stall_timeout)
+        return _outcome(job, stall_timeout, on_status)
+
+    @contextlib.contextmanager
+    def _spec_of_add(self, data: Any, change: Change, options: Options) -> Iterator[Spec]:
+        """For `add` and `Cluster.refresh`. A table lies in files for as long as the block lasts."""
         if options.get("unknown") is not None and (
             record := self._run(self._control.registry.dataset(self.name))
         ):
@@ -104,23 +115,14 @@ class Dataset:
         party = {name: values.pop(name) for name in ("submitter", "priority") if name in values}
         for name in values.keys() - {"rank"} - ({*InputOptions.__struct_fields__} - _OF_FITS):
             raise InputError(f"--{name.replace('_', '-')} is for a fit of the dataset, and not for an add")
-        before = None if drop_before is None else checked_date("--drop-before", drop_before)
-        moves = tuple((_folder(old), _folder(new)) for old, new in (moved or {}).items())
-        settled = None if settled_before is None else checked_date("--settled-before", settled_before)
-        change = Change(
-            dataset=self.name, before=before, moved=moves, reverts=reverts, settled_before=settled
-        )
-        change = replace(change, yes=yes, no_key=no_key, equal_rows_are_usual=equal_rows_are_usual)
-        if no_key and values.get("key"):
+        if change.no_key and values.get("key"):
             raise InputError("--key names what identifies a row, so it cannot go with --no-key")
-        is_table = paths_in(data) is None
+        notes = {"from_memory": "yes"} if paths_in(data) is None else {}
         with as_paths(data) as paths:
             if named_by(tuple(paths)):
                 raise InputError("a dataset is made from files or tables, and not from another dataset")
             spec = self._spec(change, InputOptions.for_new_job(values))
-            spec = replace(spec, inputs=tuple(paths), notes={"from_memory": "yes"} if is_table else {})
-            job = self._submit(replace(spec, **party), is_table or upload, stall_timeout)
-        return _outcome(job, stall_timeout, on_status)
+            yield replace(spec, inputs=tuple(paths), notes=notes, **party)
 
     def drop(
         self,
@@ -244,15 +246,44 @@ class Dataset:
         return _outcome(job, stall_timeout, on_status)
 
 
+def change_of_add(
+    name: str,
+    drop_before: date | str | None,
+    yes: bool,
+    no_key: bool,
+    equal_rows_are_usual: bool | None,
+    moved: Mapping[str, Location] | None,
+    reverts: bool | None,
+    settled_before: date | str | None,
+) -> Change:
+    return Change(
+        dataset=name,
+        before=None if drop_before is None else checked_date("--drop-before", drop_before),
+        yes=yes,
+        no_key=no_key,
+        equal_rows_are_usual=equal_rows_are_usual,
+        moved=tuple((_folder(old), _folder(new)) for old, new in (moved or {}).items()),
+        reverts=reverts,
+        settled_before=None if settled_before is None else checked_date("--settled-before", settled_before),
+    )
+
+
+@contextlib.contextmanager
+def telling_large_drops() -> Iterator[None]:
+    """A job's failure is only text."""
+    try:
+        yield
+    except InputError as error:
+        if str(error).endswith(drops.CONFIRM):
+            raise LargeDrop(str(error)) from None
+        raise
+
+
 def _folder(path: Location) -> str:
     return objects.absolute(path).rstrip("/")
 
 
 def _outcome(job: Job, stall_timeout: float, on_status: OnStatus | None) -> Changed:
-    try:
+    with telling_large_drops():
         status = job.wait(stall_timeout=stall_timeout, on_status=on_status)
-    except InputError as error:
-        if str(error).endswith(drops.CONFIRM):
-            raise LargeDrop(str(error)) from None
-        raise
     return msgspec.convert({"job": job.id, **status.changed}, Changed, strict=False)

@@ -363,7 +363,7 @@ async def status_of(
             else "drop"
         )
         status = replace(status, dataset=change.dataset, change=kind)
-    if changed := record.changed:
+    if (changed := record.changed) and (record.is_added or not record.spec.add):
         counts = {name: count for name, count in msgspec.structs.asdict(changed).items() if name != "job"}
         status = replace(status, dataset_version=changed.version, changed=counts)
     if (layout := record.layout) and (read := layout.dataset):

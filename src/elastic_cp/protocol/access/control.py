@@ -171,7 +171,7 @@ class Control:
             if record.state in SUCCEEDED or record.uploading:
                 why = "its files never arrived" if record.uploading else "it has a result"
                 raise InputError(f"job {job} is not restarted, since {why}; submit a new job")
-            if record.spec and record.spec.change and record.ended:  # Any uploads are gone.
+            if record.change and record.ended:  # Any uploads are gone.
                 raise InputError(
                     f"job {job} is not restarted, since it changes a dataset; repeat the command"
                 )

@@ -47,7 +47,7 @@ async def delete_dataset(control: Control, name: str) -> None:
     """Jobs that read it go on. Its files then leave every disk, however late a machine returns."""
     await dataset_record(control, name)
     for job in traces.changes_of(name, (await control.registry.readable_jobs())[0].values()):
-        if not job.ended:  # An add would begin a new dataset, which knows no erasure.
+        if job.change and not job.ended:  # An add would begin a new dataset, which knows no erasure.
             with contextlib.suppress(InputError):
                 await control.cancel(job.id)
     await _until_readers_have_begun(control, name)

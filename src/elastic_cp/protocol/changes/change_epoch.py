@@ -15,7 +15,7 @@ from elastic_cp.protocol.windows.versions import current, existing
 class Changing:
     def __init__(self, own: Intent) -> None:
         self._intent, self._view = own, own.view
-        self.stored_rows = own.claimed.rows
+        self.claimed = own.claimed
         self.inputs = own.inputs
         """The files to read, if there are any."""
 
@@ -31,8 +31,9 @@ class Changing:
 
     async def finish(self) -> None:
         view, change, claimed = self._view, self._intent.change, self._intent.claimed
-        dataset, changed = await self._next_version()
+        dataset, changed = await self.next_version()
         if dataset is not claimed:
+            await claims.await_third_copies(view, claimed.claim_folder)
             await claims.commit(view, claimed, dataset, changed)
         if change.erases and dataset.erased_in and not change.dry_run:
             await receipts.leave(view, dataset)
@@ -43,18 +44,15 @@ class Changing:
 
         await view.writer.write(ended)
 
-    async def _next_version(self) -> NextVersion:
-        """It has the claimed record itself if there is nothing to commit."""
+    async def next_version(self, *, defers: bool = False) -> NextVersion:
+        """It has the claimed record itself if there is nothing to commit. `defers` is as in `Rewrite`."""
         view, change, claimed = self._view, self._intent.change, self._intent.claimed
         if earlier := claims.committed(claimed, view.epoch.job):
             return NextVersion(claimed, earlier)
         begun = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
         begun = replace(begun, version=claimed.version, rows=claimed.rows, dry_run=change.dry_run)
         if await self._intent.needs_a_version():
-            written = await next_version.write(self._intent, begun)
-            if written.record is not claimed:
-                await claims.await_third_copies(view, claimed.claim_folder)
-            return written
+            return await next_version.write(self._intent, begun, defers=defers)
         if change.reopens and claimed.is_unconfirmed:
             version = claimed.version + 1
             return NextVersion(replace(claimed, reopened_in=version), replace(begun, version=version))

@@ -146,4 +146,4 @@ async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed
 
 
 def _changed_by(record: JobRecord) -> str | None:
-    return record.spec.change.dataset if record.spec and record.spec.change else None
+    return record.change.dataset if record.change else None

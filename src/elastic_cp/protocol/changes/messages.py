@@ -53,6 +53,8 @@ class Rewrite(Request[Rewritten], frozen=True):
     lost: tuple[LocatedTiles, ...] = ()
     """The hashes against which the new rows are held."""
     replaced_lost: tuple[LocatedTiles, ...] = ()
+    defers: bool = False
+    """It is answered before the files of tiles are saved. See `storage/late_saves.py`."""
 
 
 class GetCancelled(Request[Cancelled], frozen=True):

@@ -53,10 +53,10 @@ class _Written(NamedTuple):
         return [reply.counts for reply in self.replies]
 
 
-async def write(intent: Intent, begun: Changed) -> NextVersion:
+async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
     """Raises InputError if the rows that it has read are refused."""
     view, dataset, inputs, notes = intent.view, intent.dataset, intent.inputs, intent.notes
-    compute, written = view.cluster.host.threads.compute, await _write_files(intent)
+    compute, written = view.cluster.host.threads.compute, await _write_files(intent, defers)
     days_dropped = 0
     if inputs or (intent.change.before and dataset.before == intent.claimed.before):
         gains = [own.rows_by_day for own in written.counts]
@@ -80,7 +80,7 @@ async def write(intent: Intent, begun: Changed) -> NextVersion:
     return NextVersion(await lists.saved(view, intent.claimed, new), changed)
 
 
-async def _write_files(intent: Intent) -> _Written:
+async def _write_files(intent: Intent, defers: bool) -> _Written:
     view, dataset, change, inputs = intent.view, intent.dataset, intent.change, intent.inputs
     listed = dataset.options.unknown
     columns = schemas.as_stored(inputs.schema, dataset.schema, listed) if inputs else dataset.schema
@@ -107,6 +107,7 @@ async def _write_files(intent: Intent) -> _Written:
         matches=bool(inputs and (columns.key or intent.guards_overlaps)),
         tombstoned=to_tombstone,
         erases=bool(change.erases),
+        defers=defers,
     )
     return _Written(columns, before, plan, added, files, lost, replies, absent)
 

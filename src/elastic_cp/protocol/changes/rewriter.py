@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.lost_files import RangeFiles
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.core.tasks import abandon, both, every
@@ -142,7 +143,7 @@ class Rewriting:
                 own.written,
             )
             with span("save tiles", bytes=len(written.data)):
-                file = Named(name, await self._save(name, written.data))
+                file = Named(name, await self._save(name, written.data, held_bytes * request.defers))
             return TileFile(
                 file,
                 written.index_bytes,
@@ -200,11 +201,15 @@ class Rewriting:
     async def save_notes(self, request: m.SaveNotes) -> Stored:
         return await self._save(request.path, request.packed)
 
-    async def _save(self, name: str, data: Array) -> Stored:
-        session, opened = self._session, self._session.opened
-        return await session.store.save_bytes(
-            name, data, opened.replica_holders, opened.copies, session.scope
-        )
+    async def _save(self, name: str, data: Array, unsaved_bytes: int = 0) -> Stored:
+        """It does not wait for the disks while the node's unsaved files take at most `unsaved_bytes`."""
+        session, store = self._session, self._session.store
+        save = partial(store.save_bytes, name, data, session.opened.replica_holders, session.opened.copies)
+        if not unsaved_bytes:
+            return await save(session.scope)
+        checksum = await session.threads.quick(lambda: stored_format.checksum(data))
+        await store.late.begin(session.epoch, name, data, partial(save, checksum=checksum), unsaved_bytes)
+        return Stored(checksum, len(data), (session.host.me.id,))
 
 
 def _rows_of(draft: Draft) -> NewRows:

@@ -43,6 +43,7 @@ async def write(
     matches: bool,
     tombstoned: Collection[str] = (),
     erases: bool = False,
+    defers: bool = False,
 ) -> tuple[list[TileFile], lost_files.Written, list[m.Rewritten]]:
     """The next version's files of tiles and of lost rows, and what each of the placed ranges said.
 
@@ -65,11 +66,16 @@ async def write(
     )
     handout = await hand_out(view, view.blocks, plan)
     requests = [
-        m.Rewrite(epoch, block, handout, folder, *own) for block, own in enumerate(zip(*sources, strict=True))
+        m.Rewrite(epoch, block, handout, folder, *own, defers=defers)
+        for block, own in enumerate(zip(*sources, strict=True))
     ]
     replies = await progress.showing(
         view, view.blocks, view.calls(list(zip(view.blocks, requests, strict=True)))
     )
+    for node, reply in zip(
+        view.blocks, replies if defers else (), strict=False
+    ):  # No listing shows them yet.
+        view.inventory.holders.update({own.file.name: [node] for own in reply.files})
     if plan.form.pieces:
         erase_steps.refuse_respelled(dataset, [reply.counts for reply in replies])
 

@@ -70,6 +70,8 @@ class JobLists(msgspec.Struct, frozen=True):
     uploads: tuple[InputFile, ...] = ()
     listed: Inputs | None = None
     """Each of these four only if its paths have labels."""
+    add: Spec | None = None
+    """The whole of a refresh's."""
 
     @staticmethod
     def of(
@@ -89,6 +91,7 @@ class JobLists(msgspec.Struct, frozen=True):
             spec.inputs if _bare_paths(spec.inputs) != spec.inputs else (),
             moved if tuple(map(_bare_paths, moved)) != moved else (),
             tuple(uploads) if any(path_labels.bare_file(own) is not own for own in uploads) else (),
+            add=spec.add,
         )
 
     def __bool__(self) -> bool:
@@ -98,6 +101,7 @@ class JobLists(msgspec.Struct, frozen=True):
         if (spec := record.spec) is None:
             return record
         spec = replace(spec, options=self.options.put_in(spec.options), inputs=self.patterns or spec.inputs)
+        spec = replace(spec, add=self.add or spec.add)
         if spec.change and self.moved:
             spec = replace(spec, change=replace(spec.change, moved=self.moved))
         if self.uploads and record.uploads:
@@ -147,6 +151,8 @@ def bare_spec(spec: Spec) -> Spec:
     if change := spec.change:
         erases, moved = tuple((name, b"") for name, _ in change.erases), tuple(map(_bare_paths, change.moved))
         change = replace(change, erases=erases, salt=b"", moved=moved)
+    if spec.add:
+        spec = replace(spec, add=bare_spec(spec.add))
     notes = {name: FILED if name == ORIGIN_NOTE else note for name, note in spec.notes.items()}
     return replace(
         spec, inputs=_bare_paths(spec.inputs), options=bare(spec.options), change=change, notes=notes

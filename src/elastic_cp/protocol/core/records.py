@@ -74,6 +74,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     """Where a Poisson result starts a Poisson fit."""
     change: Change | None = None
     """Such a job fits nothing. Its inputs, if it has any, are added to the dataset."""
+    add: "Spec | None" = None
+    """Of a refresh: the add that it makes before it fits. See `changes/refresh.py`."""
     name: str | None = None
     submitter: str | None = None
     """As the client says. The nodes are shared among submitters."""
@@ -351,6 +353,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """If its input is a dataset."""
     changed: Changed | None = None
     """What it did to a dataset, once it has succeeded."""
+    is_added: bool = False
+    """Of a refresh: its add is confirmed."""
     run: int = 0
     """Restarts by the user. Each lists the inputs anew."""
     rereads: int = 0
@@ -400,6 +404,17 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def deleted(self) -> bool:
         return self.spec is None
+
+    @property
+    def change(self) -> Change | None:
+        """That of a dataset which it makes. A refresh has one until its add is confirmed."""
+        spec = self.spec and (self.spec if self.is_added else self.spec.add or self.spec)
+        return spec.change if spec else None
+
+    @property
+    def is_changing(self) -> bool:
+        """Whether its work is that of a change, and not of a fit."""
+        return bool(self.change and not self.pin)
 
     @property
     def party(self) -> Party:
@@ -493,7 +508,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             found.append(self.layout.blocks)
         if self.warm_start:
             found.append(self.warm_start.rows)
-        if self.lists and not (self.ended and self.spec and self.spec.change):  # It is never restarted.
+        if self.lists and not (self.ended and self.change):  # It is never restarted.
             found.append(self.lists)
         return [*found, *self.quotes]
 
@@ -508,7 +523,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The record of a job that ends unfinished. Its versions stay; the copies of its blocks can go."""
         layout = self.layout and msgspec.structs.replace(self.layout, blocks=None)
         searches = {rank: Found(each.standings, counts=each.counts) for rank, each in self.searches.items()}
-        is_change = self.spec and self.spec.change  # An erasure would not reach its uploads and its lists.
+        is_change = self.change  # An erasure would not reach its uploads and its lists.
         return msgspec.structs.replace(
             self,
             uploads=() if is_change else self.uploads,

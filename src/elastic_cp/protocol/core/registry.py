@@ -105,6 +105,10 @@ def follows(record: RecordT, known: RecordT) -> bool:
 
 
 def _standing(inputs: Inputs | None, record: JobRecord) -> Inputs | None:
+    if (
+        inputs and inputs.sources and record.pin and not inputs.sources[0].tiles
+    ):  # A refresh's add is written.
+        return None
     return None if inputs and inputs.dataset and inputs.dataset.is_void_beside(record.pin) else inputs
 
 

@@ -21,7 +21,9 @@ SIFTED_NOTE = "sifted"
 
 
 def changes_of(name: str, jobs: Collection[JobRecord]) -> list[JobRecord]:
-    return [job for job in jobs if job.spec and job.spec.change and job.spec.change.dataset == name]
+    """With the refreshes, whose adds may be confirmed already."""
+    changes = ((job, (job.spec.add or job.spec).change) for job in jobs if job.spec)
+    return [job for job, change in changes if change and change.dataset == name]
 
 
 def awaited(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRecord]:
@@ -45,7 +47,7 @@ def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRe
         return _oldest_held(job, spec, read.version if read else dataset.erased_in) < dataset.erased_in
 
     changes = _before_the_erasure(dataset, jobs)
-    refused = {job.id for job in changes if job.quotes or (job.bad_input and not job.is_bare)}
+    refused = {job.id for job in changes if job.quotes or job.is_added or (job.bad_input and not job.is_bare)}
     return [
         job
         for job in jobs

@@ -454,7 +454,7 @@ class Allocation:
 def is_tiny(record: JobRecord, rows: float) -> bool:
     """Whether one node fits it soonest. Other losses can take fifty times as long for a row."""
     spec = record.spec
-    if spec is None or spec.change or spec.grid or spec.owners or spec.smaller_ranks:
+    if spec is None or record.is_changing or spec.grid or spec.owners or spec.smaller_ranks:
         return False
     return spec.settings.is_poisson and rows * max(spec.settings.rank / USUAL_RANK, LEAST_COST) < TINY_ROWS
 
@@ -466,7 +466,7 @@ def block_count(record: JobRecord, workers: int, rows: int, *, spread_out: bool 
     `spread_out`, or that fits nothing, gets every node to which it can give something to do.
     """
     spec, useful = record.spec, rows // ROWS_PER_SMALLEST_BLOCK
-    if spec and not (spec.change or spread_out):
+    if spec and not (record.is_changing or spread_out):
         if is_tiny(record, rows):
             return 1
         cost = max(1, sum(record.ranks) / USUAL_RANK) * (1 if spec.settings.is_poisson else OTHER_LOSSES_COST)

@@ -34,6 +34,8 @@ from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs import messages as m
 from elastic_cp.protocol.epochs.allocation import Allocation, Claim, Share
 from elastic_cp.protocol.epochs.deferral import Deferral
+from elastic_cp.protocol.epochs.uncommitted import Uncommitted
+from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
@@ -134,6 +136,7 @@ class JobWriter:
         self.done: float | None = None
         self.lists: dict[str, JobLists] = {}
         """By folder, those that have been read or saved."""
+        self.uncommitted: Uncommitted | None = None
         self._cluster = cluster
         self._writing = asyncio.Lock()
         self._undecided = False
@@ -577,7 +580,12 @@ class View:
         """A restart voids a node's acknowledgements, so this comes between them and their commit."""
         confirm = m.Confirm(self.epoch)
         asked = [member for member in self.members if holders is None or member.id in holders]
-        await self.each(asked, lambda _: confirm)
+        if self.epoch.number == self.writer.record.epoch:
+            await self.each(asked, lambda _: confirm)
+            return
+        answers = await self.each(asked, lambda _: Probe())  # A refresh commits its add in a later epoch.
+        if any(node.incarnation != answer.incarnation for node, answer in answers.items()):
+            raise Recover("a node has restarted")
 
     def place_shards(self, sharding: Sharding) -> None:
         self.sharding = sharding

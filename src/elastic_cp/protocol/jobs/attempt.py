@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 
 from elastic_cp.protocol.changes.change_epoch import Changing
+from elastic_cp.protocol.changes.refresh import Refresh
 from elastic_cp.protocol.changes.verdicts import late_options
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, State
@@ -27,10 +28,11 @@ from elastic_cp.protocol.windows.versions import job_inputs
 
 
 class Attempt:
-    def __init__(self, view: View) -> None:
-        self.view, self._writer = view, view.writer
+    def __init__(self, view: View, refresh: Refresh) -> None:
+        self.view, self._writer, self._refresh = view, view.writer, refresh
         self.inputs: Inputs | None = None
-        """Of a job that is yet to be loaded."""
+        """Of a job that is yet to be loaded. Once a refresh has written its add, they are its fit's."""
+        self._spec = view.spec
         self._changing: Changing | None = None
         self._fit: Fit | None = None
 
@@ -44,7 +46,7 @@ class Attempt:
     @property
     def changes_a_large_dataset(self) -> bool:
         """Then even a small add has work wherever the files lie."""
-        return self._changing is not None and self._changing.stored_rows >= ROWS_A_NODE * len(
+        return self._changing is not None and self._changing.claimed.rows >= ROWS_A_NODE * len(
             self.view.usable
         )
 
@@ -71,6 +73,10 @@ class Attempt:
         await self._let_the_lead_go()
         await self.view.open()
         await job_lists.load(self.view)
+        await self._refresh.take_over(self.view)
+        self._spec = self.view.spec
+        if self._refresh.is_adding and self._spec.add:
+            self.view.spec = self._spec.add
         if layout := self._writer.record.layout:
             await old_fits.restart_if_old(self.view, layout)
             return epoch_start.require_files(self.view, layout)
@@ -99,7 +105,10 @@ class Attempt:
         await view.cluster.last_copies.give_way()
         if self._changing:
             async with self._past_blind_machines():
-                return await self._changing.finish()
+                if not self._spec.add:
+                    return await self._changing.finish()
+                self.inputs = await self._refresh.add(view, self._changing, self._spec)
+                return None
         if ranks.are_fitted(writer.record):
             await durability.secure_again(view, writer.record.finals[writer.record.rank].shards)
             return await ranks.conclude(writer)
@@ -116,6 +125,8 @@ class Attempt:
                 await load_steps.load(view, self.inputs)
             layout = writer.record.layout
             assert layout is not None
+            if writer.uncommitted:
+                writer.uncommitted.loaded.set()
             self._fit = Fit(view, layout.at_rank(writer.record.rank), earned)
             await self._fit.run(on_running)
 

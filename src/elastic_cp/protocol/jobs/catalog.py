@@ -38,7 +38,7 @@ log = logging.getLogger(__name__)
 
 
 def retention(record: JobRecord) -> Retention:
-    if record.state in SUCCEEDED or (record.ended and record.spec and record.spec.change):
+    if record.state in SUCCEEDED or (record.ended and (record.change or record.is_added)):
         # Above every name, since a finished job needs none of its uploads; but below a migration's files.
         before = f"{record.id}/~{'~' * record.is_bare}"
     elif record.ended or record.latest is None:
@@ -144,7 +144,7 @@ class Catalog:
             return False
         if known is None and self.is_whole:
             self.on_new(record.id, self._members.generation)
-        if known and known.spec and known.spec.change and record.ended > known.ended:
+        if known and known.change and (record.ended > known.ended or record.is_added):
             self.dataset_may_have_changed.notify()
         kept, self.records[record.id] = retention(record), record
         self._written_at[record.id] = self._members.clock

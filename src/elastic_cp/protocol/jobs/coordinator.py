@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import claims
+from elastic_cp.protocol.changes.refresh import Refresh
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import JobRecord, Source, State
 from elastic_cp.protocol.core.refusals import encodable
@@ -88,6 +89,7 @@ class Coordinator:
         """When the last view was chosen."""
         self._missed: set[str] = set()
         """Refusals for want of a readable file, since training last began."""
+        self._refresh = Refresh(self._writer)
         self._turn = Turn(cluster, self._claim, self._writer)
 
     def _is_handed_over(self, record: JobRecord) -> bool:
@@ -144,7 +146,7 @@ class Coordinator:
     async def run(self) -> None:
         """Returns when the job has ended or is no longer this coordinator's."""
         try:
-            await first(self._run_epochs(), self._until_superseded())
+            await first(self._run_epochs(), self._until_superseded(), self._refresh.commit_beside())
         except Superseded:
             if record := await self._cluster.registry.job(self._writer.record.id):
                 self._cluster.learn(record)
@@ -175,7 +177,7 @@ class Coordinator:
                 if writer.record.ended:
                     return
                 reason = None
-                continue  # With the next rank.
+                continue  # With the next rank, or a refresh's fit.
             except Stall as stall:
                 reason = await self._stall(stall)
             except Recover as recover:
@@ -253,11 +255,12 @@ class Coordinator:
                 await self._raise_epoch(None)
                 attempt = await self._open(await self._turn.take() or await self._queue())
         await self._watch.over(attempt, attempt.fit(self._earned.get(writer.record.rank), self._on_running))
+        claim.sources = attempt.inputs.sources if attempt.inputs else claim.sources
 
     async def _open(self, share: Share) -> Attempt:
         self._began_at = now()
         view = View(self._cluster, self._writer, self._turn.blind, self._turn.with_readers(share))
-        self._attempt = attempt = Attempt(view)
+        self._attempt = attempt = Attempt(view, self._refresh)
         await self._watch.over(attempt, attempt.look(), self._turn.leave_the_silent(view))
         if attempt.inputs:
             had_no_turn, self._claim.sources = self._claim.only_removes, attempt.inputs.sources

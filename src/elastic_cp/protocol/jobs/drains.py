@@ -85,7 +85,7 @@ class Drains:
             self._earlier = set(self._catalog.records)
             self._begun = {job for job, own in self._catalog.records.items() if own.epoch or own.uploading}
             # Its datasets may have been read before its jobs, so none is taken for settled yet.
-            changes = (each.spec.change for each in self._catalog.records.values() if each.spec)
+            changes = (each.change for each in self._catalog.records.values())
             self._changing = {*self._catalog.datasets, *(each.dataset for each in changes if each)}
             self._earlier_datasets, self._looked_at = self._changing, serial
         if self._changing and (changing := self._may_be_changed()) != self._changing:
@@ -239,7 +239,7 @@ class Drains:
     def _may_be_changed(self) -> set[str]:
         """By a job that had begun. Its commit may land after its end, for as long as its claim stands."""
         records = (self._catalog.records[job] for job in self._begun)
-        changes = (each.spec.change for each in records if each.spec and not each.ended)
+        changes = (each.change for each in records if not each.ended)
         claims = ((name, each.claimed_by) for name, each in self._catalog.datasets.items())
         claimed = {name for name, epoch in claims if epoch and epoch.job in self._begun}
         return claimed | {each.dataset for each in changes if each}

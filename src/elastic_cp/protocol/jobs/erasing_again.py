@@ -71,7 +71,7 @@ class ErasingAgain:
 
     def _changed_by(self, job: str) -> str | None:
         record = self._catalog.records[job]
-        name = record.spec.change.dataset if record.spec and record.spec.change and not record.ended else None
+        name = record.change.dataset if record.change and not record.ended else None
         return name if name in self._catalog.datasets else None
 
     def note_sweep(self, name: str) -> None:

@@ -205,5 +205,5 @@ def _spares_by_node(moves: Sequence[Move]) -> dict[Member, tuple[str, ...]]:
 
 
 def _uses(job: JobRecord, name: str) -> bool:
-    used = job.pin or (job.spec.change if job.spec else None)
+    used = job.pin or job.change
     return job.state in ("loading", "running") and used is not None and used.dataset == name

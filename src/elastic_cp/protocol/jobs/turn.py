@@ -61,7 +61,7 @@ class Turn:
     async def _dataset(self) -> DatasetRecord | None:
         """The one that the job fits. Its first epoch says why there is none."""
         spec = self._writer.record.spec
-        name = named_by(spec.inputs) if spec and not spec.change else None
+        name = named_by(spec.inputs) if spec and not self._writer.record.change else None
         found = await versions.current(self._cluster.registry, name) if name else None
         return found if found and found.exists else None
 

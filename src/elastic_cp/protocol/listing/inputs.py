@@ -76,7 +76,7 @@ async def fix(
     recognized: Recognized | None = None,
 ) -> Inputs:
     record, names = view.writer.record, tuple(mode.name for mode in schema.modes)
-    if record.warm_start and sorted(record.warm_start.modes) != sorted(names):
+    if record.warm_start and not view.spec.change and sorted(record.warm_start.modes) != sorted(names):
         raise InputError(
             f"the warm start has the modes {', '.join(record.warm_start.modes)}, "
             f"but the input has {', '.join(names)}"

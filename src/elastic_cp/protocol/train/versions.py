@@ -354,6 +354,8 @@ class Versions:
 
     async def _commit(self, manifest: Manifest, final: State | None = None) -> None:
         writer, layout = self._view.writer, self._layout
+        if writer.uncommitted:
+            await writer.uncommitted.confirmed.wait()
         if final and is_clearly_short(layout.problem, layout.baseline, manifest.score, _objective(manifest)):
             final = "stopped"
 

@@ -79,6 +79,8 @@ class Parts:
 
     async def get(self, request: GetParts) -> Array:
         span, size = request.span, sum(request.span.sizes)
+        if (unsaved := self._store.late.unsaved.get(request.name)) is not None:
+            return unsaved[span.offset :][:size]
         with contextlib.suppress(OSError):
             found = await self._host.disk.read(request.name, span.offset, size)
             if found is not None and await self._matches(span, data := stored_format.as_array(found)):

@@ -120,14 +120,20 @@ async def job_inputs(view: View) -> Inputs:
     if (name := named_by(view.spec.inputs)) is None:
         return await fixed_inputs(view)
     writer, registry = view.writer, view.cluster.registry
-    inputs, pin = await registry.inputs(writer.record), writer.record.pin
+
+    async def newest() -> DatasetRecord:
+        own = writer.uncommitted
+        return own.dataset if own else existing(name, await current(registry, name))[0]
+
+    pin = writer.record.pin
+    inputs = None if view.spec.add and not pin else await registry.inputs(writer.record)  # Those of its add.
     # A tiny job's list is written before its completed options, which may have been lost with a leader.
     if inputs is None or (inputs.sources and not (writer.record.said or writer.record.layout)):
         if pin is None or pin.epoch != view.epoch.number:
             rereads = writer.record.rereads + (pin is not None)  # Nodes may have rows of another version.
-            pin = Pin(name, existing(name, await current(registry, name))[0].version, view.epoch.number)
+            pin = Pin(name, (await newest()).version, view.epoch.number)
             await writer.write(lambda record: replace(record, pin=pin, rereads=rereads))
-        dataset = await with_lists(view, existing(name, await current(registry, name))[0])
+        dataset = await with_lists(view, await newest())
         found, options = await view.cluster.host.threads.compute(
             lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None)
         )
@@ -156,6 +162,8 @@ async def with_lists(view: View, dataset: DatasetRecord) -> DatasetRecord:
 
 
 async def _located(view: View, inputs: Inputs) -> Inputs:
+    if (uncommitted := view.writer.uncommitted) and not uncommitted.saved.is_set():
+        view.inventory.holders.update(uncommitted.unsaved)
     await ranges.find(view, (file for own in tile_files(inputs.sources) for file in own.named()))
     return await view.cluster.host.threads.quick(lambda: readable(inputs, view.inventory))
 
@@ -167,13 +175,21 @@ async def current(registry: Registry, name: str) -> DatasetRecord | None:
 
 def as_said(view: View) -> InputOptions:
     """An earlier epoch or run may have completed the spec's options from another version."""
+    if _is_add_of_refresh(view):
+        return view.spec.options
     return view.writer.whole_record.said or view.spec.options
 
 
 async def complete_options(view: View, options: InputOptions, dataset: InputOptions | None = None) -> None:
     """`dataset` has the options of the version that a fit reads."""
     said, view.spec = as_said(view), replace(view.spec, options=options)
-    await job_lists.save(view, view.spec, said, dataset)
+    if not _is_add_of_refresh(view):
+        await job_lists.save(view, view.spec, said, dataset)
+
+
+def _is_add_of_refresh(view: View) -> bool:
+    """The job's record then keeps the options of its fit."""
+    return bool(view.spec.change and (spec := view.writer.record.spec) and spec.add)
 
 
 def tile_files(sources: Sequence[Source]) -> list[TileFile]:

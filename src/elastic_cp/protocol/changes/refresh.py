@@ -1,0 +1,115 @@
+"""A refresh: one job that adds files to a dataset, and fits the version that this makes.
+
+Its first epoch writes that version, as any add does. The later ones fit it, while `commit_beside` waits for
+the disks and commits it. Rules:
+- The add is committed only once the fit is loaded. So a refused period changes nothing, and drops no day.
+- The job saves no version before its record says that the add is confirmed.
+- Only the coordinator that wrote the version can commit it. If that fails, or another coordinator finds a pin
+  without a commit, the job begins again. So whatever a confirmed job has loaded is of the committed version.
+"""
+
+import asyncio
+from typing import Never
+
+from msgspec.structs import replace
+
+from elastic_cp.protocol.changes import claims
+from elastic_cp.protocol.changes.change_epoch import Changing, outcome
+from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
+from elastic_cp.protocol.core.ports import Refused
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Spec
+from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.epochs.uncommitted import Uncommitted
+from elastic_cp.protocol.epochs.view import JobWriter, Recover, Superseded, View
+from elastic_cp.protocol.load import open_steps
+from elastic_cp.protocol.storage.late_saves import AwaitSaves
+from elastic_cp.protocol.windows.versions import job_inputs
+
+
+class Refresh:
+    """The part of a job's coordinator that sees its add through. It does nothing for other jobs."""
+
+    def __init__(self, writer: JobWriter) -> None:
+        self._writer = writer
+        self._written: asyncio.Future[tuple[View, DatasetRecord, DatasetRecord, Changed]] = asyncio.Future()
+
+    @property
+    def is_adding(self) -> bool:
+        record = self._writer.record
+        return bool(record.spec and record.spec.add and not (record.is_added or self._writer.uncommitted))
+
+    async def take_over(self, view: View) -> None:
+        """An earlier coordinator may have left a fit of a version that it had yet to commit."""
+        if self.is_adding and (pin := self._writer.record.pin):
+            dataset = await claims.claim(view, pin.dataset)  # Its commit can then no longer land.
+            if not (changed := claims.committed(dataset, view.epoch.job)):
+                await self._begin_again("its coordinator was lost")
+            await self._confirm(dataset, changed)
+
+    async def add(self, view: View, changing: Changing, fit: Spec) -> Inputs:
+        """Writes the next version, and returns the inputs with which the next epoch fits it."""
+        writer, claimed = self._writer, changing.claimed
+        # A job that has begun again waits for the disks, and so meets their troubles as any add does.
+        defers = writer.record.run == 0 and not fit.options.where
+        dataset, changed = await changing.next_version(defers=defers)
+        if dataset is claimed:
+            await self._confirm(dataset, changed)
+        else:
+            names = (own.file.name for own in dataset.tile_files if defers)
+            new = {name: view.inventory.of(name) for name in names if name.startswith(claimed.claim_folder)}
+            writer.uncommitted = Uncommitted(claimed.followed_by(dataset), new)
+            self._written.set_result((view, claimed, dataset, changed))
+        view.spec, own = fit, writer.uncommitted
+        writer.enter("list")
+        inputs = await job_inputs(view)
+        if own and open_steps.long_mode_of(inputs, fit) is None:  # Its readers open the files by their paths.
+            await own.saved.wait()
+        return inputs
+
+    async def commit_beside(self) -> None:
+        """Runs beside all of the job's epochs, and never returns."""
+        view, claimed, dataset, changed = await self._written
+        members = view.cluster.members
+
+        async def until_one_is_lost() -> None:
+            await members.changed.until(lambda: not all(map(members.is_alive, view.members)))
+            raise Recover("a node was lost")
+
+        try:
+            await first(self._commit(view, claimed, dataset, changed), until_one_is_lost())
+        except (Recover, Refused) as error:
+            await self._begin_again(str(error) or "its claim or its copies were lost")
+        await self._confirm(dataset, changed)
+        await asyncio.Future()
+
+    async def _commit(self, view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
+        own, saved = self._writer.uncommitted, dict[str, Stored]()
+        assert own is not None
+        writers = (node for nodes in own.unsaved.values() for node in nodes)
+        for files in (await view.each(writers, lambda _: AwaitSaves(view.epoch))).values():
+            saved |= files
+        assert saved.keys() >= own.unsaved.keys()
+        own.saved.set()
+        await claims.await_third_copies(view, claimed.claim_folder)
+        await own.loaded.wait()
+        await claims.commit(view, claimed, new.with_holders(saved), changed)
+
+    async def _confirm(self, dataset: DatasetRecord, changed: Changed) -> None:
+        writer = self._writer
+
+        def confirmed(record: JobRecord) -> JobRecord:
+            record = replace(record, is_added=True, changed=changed, uploads=())
+            return writer.noted(record, outcome(dataset, changed))
+
+        await writer.write(confirmed)
+        if own := writer.uncommitted:
+            writer.uncommitted = None
+            own.confirmed.set()
+
+    async def _begin_again(self, why: str) -> Never:
+        text = f"beginning again, since {why} before the add was confirmed"
+        await self._writer.write(
+            lambda record: self._writer.noted(replace(record.restarted(), pin=None), text, failure=True)
+        )
+        raise Superseded
