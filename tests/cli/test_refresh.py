@@ -54,7 +54,7 @@ def test_a_refusal_changes_nothing_and_the_guards_of_a_drop_hold(cluster, feed, 
     options = {"modes": FITTED, "rank": 2}
     dataset.add(sorted(feed.iterdir())[:20], modes=FITTED, no_key=True)
     with pytest.raises(InputError, match=f"no rows.*{day(21)}"):
-        cluster.refresh(name, feed, 2, out, until=day(27), **options)
+        cluster.refresh(name, feed, 2, out, until=day(27), yes=True, **options)
     with pytest.raises(LargeDrop):
         cluster.refresh(name, feed, 1, out, until=day(20), **options)
     with pytest.raises(InputError, match="no column"):

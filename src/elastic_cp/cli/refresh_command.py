@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 @p.with_flags
 def refresh(
-    name: d.Name,
+    dataset: d.Name,
     inputs: p.Inputs,
     cluster: p.ClusterPath,
     out: p.Out,
@@ -51,7 +51,7 @@ def refresh(
                 show(status)
 
             return connected.refresh(
-                name,
+                dataset,
                 inputs,
                 weeks,
                 out,
