@@ -12,8 +12,9 @@ from elastic_cp.protocol.load import opener
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.builder import content_hash
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.stored import window_opener
+from elastic_cp.tensor.stored.file_format import Heads
 from elastic_cp.tensor.stored.rows import merged_labels
+from tests.tensor.samples import colliding_texts
 from tests.tensor.stored_support import HeldDataset
 
 QUESTIONS = [
@@ -53,17 +54,17 @@ def dataset(tmp_path_factory):
 def described(opened, unsent):
     lists = [own.to_list() for own in opened.labels], [own.tolist() for own in opened.margins]
     counts = opened.totals, opened.rows, opened.tally.repeats, opened.tally.hours
+    counts += tuple((own.axes, own.values.tobytes()) for own in opened.sums.tables)
     return content_hash(opened.block), lists, counts, msgspec.to_builtins(unsent, order="deterministic")
 
 
 @pytest.mark.parametrize("question", QUESTIONS)
 def test_both_ways_agree(dataset, monkeypatch, question):
-    monkeypatch.setattr(opener, "BUCKET_ROWS", 9000)
     found = []
-    # Without vectors every bucket goes the general way, and with a low limit some do.
-    for bits, longest in ((0, 10**5), (256, 10**5), (512, 10**5), (512, 1000)):
+    # Without vectors every bucket goes the general way.
+    for bits, rows in ((0, 9000), (256, 1000), (512, 1000), (512, 10**6)):
         call("wide_allow", bits)
-        monkeypatch.setattr(window_opener, "LONGEST_SORTED", longest)
+        monkeypatch.setattr(opener, "BUCKET_ROWS", rows)
         found.append([described(*own) for own in dataset.opened_blocks(2, **question)])
     assert all(each == found[0] for each in found)
 
@@ -78,7 +79,34 @@ def test_lists_in_the_order_of_their_hashes_are_merged(lists, as_text):
     assert (labels.to_list(), rows.tolist()) == (expected.to_list(), its_rows.tolist())
 
 
-def test_labels_that_share_a_hash_are_not_merged(monkeypatch):
-    monkeypatch.setattr(Labels, "hashes", lambda own: np.zeros(len(own), np.uint64))
-    labels, rows = merged_labels([Labels.from_strings(own) for own in (["b"], ["a", "b"])])
-    assert (labels.to_list(), rows.tolist()) == (["a", "b"], [1, 0, 1])
+def test_labels_that_share_a_hash_are_not_merged():
+    twins = Labels.from_strings(texts := sorted(colliding_texts()[:2]))
+    labels, rows = merged_labels([twins.slice(1, 2), twins])
+    assert (labels.to_list(), rows.tolist()) == (texts, [1, 0, 1])
+
+
+def test_labels_whose_hashes_lie_close_together_are_merged():
+    labels = Labels(np.arange(1 << 21)).in_hash_order()[0].take(np.r_[:3000, (1 << 21) - 1])
+    merged, rows = merged_labels([labels, labels])
+    assert merged.equals(labels) and rows.tolist() == 2 * [*range(3001)]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_heads_in_bits_come_back_as_they_were(seed):
+    rng = np.random.default_rng(seed)
+    count, letters = (
+        int(rng.choice([1, 2, 9, 255, 700])),
+        [*"0123456789ABCDE\0xé"[: rng.choice([1, 10, 16, 18])]],
+    )
+    if seed % 2:
+        reach = 2 ** int(rng.choice([0, 5, 31, 57, 63]))
+        labels = Labels(rng.integers(-reach, reach - 1, count, endpoint=True))
+    else:
+        sizes = rng.integers(0, 40, count) if seed % 4 else [seed // 2] * count
+        labels = Labels.from_strings(["".join(rng.choice(np.array(letters, object), size)) for size in sizes])
+    lengths = rng.integers(1, 2 ** int(rng.choice([1, 7, 31])), count).astype(np.uint32)
+    if (packed := Heads(labels, lengths).pack_bits()) is None:
+        assert len(set(labels.text.tolist())) > 16
+        return
+    found = Heads.unpack(np.append(np.uint8(0), packed)[1:], is_text=labels.text is not None)
+    assert found.labels.equals(labels) and np.array_equal(found.lengths, lengths)

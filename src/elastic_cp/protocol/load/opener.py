@@ -78,7 +78,8 @@ async def open_block(
         return await parts.portions(wanted, *step, pool)
 
     def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
-        for bucket in steps(*step, rows_between((own.tiles for own in request.files), *step), BUCKET_ROWS):
+        rows = rows_between((own.tiles for own in request.files), *step)
+        for bucket in steps(*step, rows, BUCKET_ROWS * opener.buckets_at_once):
             opener.open_cuts(cuts_of(enumerate(portions), *bucket))
 
     step, *later = steps(*ends, most_rows, min(PORTION_ROWS, portion_rows(pool.budget)))

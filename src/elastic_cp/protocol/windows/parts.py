@@ -78,15 +78,19 @@ class Parts:
         store.on_dataset_sweep = self.shared.forget
 
     async def get(self, request: GetParts) -> Array:
-        span, size = request.span, sum(request.span.sizes)
-        if (unsaved := self._store.late.unsaved.get(request.name)) is not None:
-            return unsaved[span.offset :][:size]
+        if (data := await self._read_here(request.name, span := request.span)) is not None:
+            return data
+        # The store notes a damaged or unreadable copy, so that it is replaced.
+        return (await self._store.get(Get(request.name, request.checksum)))[span.offset :][: sum(span.sizes)]
+
+    async def _read_here(self, name: str, span: Span) -> Array | None:
+        if (unsaved := self._store.late.unsaved.get(name)) is not None:
+            return unsaved[span.offset :][: sum(span.sizes)]
         with contextlib.suppress(OSError):
-            found = await self._host.disk.read(request.name, span.offset, size)
+            found = await self._host.disk.read(name, span.offset, sum(span.sizes))
             if found is not None and await self._matches(span, data := stored_format.as_array(found)):
                 return data
-        # The store notes a damaged or unreadable copy, so that it is replaced.
-        return (await self._store.get(Get(request.name, request.checksum)))[span.offset :][:size]
+        return None
 
     @contextlib.asynccontextmanager
     async def holding_small(self, files: Iterable[LocatedTiles]) -> AsyncIterator[None]:
@@ -178,6 +182,11 @@ class Parts:
         file, request = located.file, GetParts(located.file.name, located.file.checksum, span)
         if (whole := self._small.get((file.name, file.checksum))) is not None:
             return span.split(whole[span.offset :][: sum(span.sizes)])
+        if (
+            self._host.me.address in file.addresses
+            and (data := await self._read_here(file.name, span)) is not None
+        ):
+            return span.split(data)
         fetch = Fetch(
             self._peers, self._host.me.address, file, request, lambda data: self._matches(span, data)
         )

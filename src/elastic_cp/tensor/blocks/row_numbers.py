@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.paged import mapped
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling.labels import offsets_of
 
-_ENTRIES_AT_ONCE = 1 << 18
+_ENTRIES_AT_ONCE = 1 << 17
 
 
 def index_type(sizes: Iterable[int], slice_mode: int) -> type[np.uint16] | type[np.uint32]:
@@ -30,14 +31,16 @@ def renumbered(block: Block, rows: Sequence[Array | None], sizes: tuple[int, ...
         starts = offsets_of(lengths)
     kind, others = index_type(sizes, slice_mode), [*rows[:slice_mode], *rows[slice_mode + 1 :]]
     wide = np.promote_types(kind, block.indices.dtype)
-    tables = {column: of_mode.astype(wide) for column, of_mode in enumerate(others) if of_mode is not None}
+    tables = {
+        column: of_mode.astype(np.uint32) for column, of_mode in enumerate(others) if of_mode is not None
+    }
 
     def renumber(given: Array) -> Array:
-        indices: Array = given.astype(wide, copy=not given.flags.writeable)
-        for column, new_index in tables.items():
-            for start in range(0, len(indices), _ENTRIES_AT_ONCE):
-                some = indices[start : start + _ENTRIES_AT_ONCE, column]
-                some[:] = new_index[some]
+        indices: Array = np.require(given, wide, "CAW")
+        for start in range(0, len(indices), _ENTRIES_AT_ONCE):
+            some = indices[start : start + _ENTRIES_AT_ONCE]
+            for column, new_index in tables.items():
+                call("entries_renumber", some, *some.shape, some.itemsize, column, new_index)
         return indices.astype(kind, copy=False)
 
     is_changed = tables or kind != block.indices.dtype

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_numpy, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.labelling.users import HANDFUL, SHOWN_BY_NAME
 from elastic_cp.tensor.source import Filter
 
@@ -28,7 +28,8 @@ def places_in(own: Filter, labels: pa.Array) -> Array:
     if pa.types.is_dictionary(labels.type):
         return places_in(own, labels.dictionary).take(as_numpy(labels.indices))
     texts = text_array(own.labels)
-    return as_numpy(pc.index_in(labels.cast(texts.type), texts).fill_null(-1))
+    absent = as_arrow(np.full(len(labels), -1, np.int32))  # Arrow would import pandas for a scalar.
+    return as_numpy(pc.coalesce(pc.index_in(labels.cast(texts.type), texts), absent))
 
 
 def some_of(is_named: Array) -> Array:
@@ -43,6 +44,13 @@ def marks(own: Filter, column: str, places: Array, hashes: Array) -> dict[str, i
     return {
         _key(own, column, label): each for label, each in zip(own.labels, bits.tolist(), strict=True) if each
     }
+
+
+def are_undecided(own: Filter, column: str, users: Mapping[str, int]) -> Array:
+    """For each of the filter's labels, and last for none, whether more riders could change its verdict."""
+    return np.array(
+        [*(users.get(_key(own, column, label), 0).bit_count() < HANDFUL for label in own.labels), False]
+    )
 
 
 def of_many(users: Mapping[str, int]) -> tuple[str, ...]:

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.source import Schema
 
 SHOWN_BY_NAME = ("station", "stop", "route", "line", "fare")
@@ -28,16 +29,13 @@ def counted_modes(schema: Schema, slice_mode: int) -> list[int]:
 def users_in(block: Block, mode: int) -> Array:
     """uint8: for each of the mode's rows, the slices that have an entry in it, up to HANDFUL."""
     size, column, first = block.sizes[mode], mode - (mode > block.slice_mode), 0
-    counts, latest = np.zeros(size, np.int64), np.full(size, -1)
-    while size <= MOST_LABELS and first < block.starts[-1] and (is_open := counts < HANDFUL).any():
-        rows = block.indices[first : first + _ENTRIES_AT_ONCE, column]
-        if len(entries := np.flatnonzero(is_open.take(rows))):
-            pairs = np.sort(_slices_of(block, first + entries) * size + rows[entries])
-            slices, rows = np.divmod(pairs[np.diff(pairs, prepend=-1) > 0], size)
-            counts += np.bincount(rows[slices > latest[rows]], minlength=size)  # A slice may span two runs.
-            np.maximum.at(latest, rows, slices)
+    users, latest = np.zeros(size, np.uint8), np.full(size, -1)
+    while size <= MOST_LABELS and first < block.starts[-1] and (users < HANDFUL).any():
+        some = block.indices[first : first + _ENTRIES_AT_ONCE]
+        place = first, block.starts, int(_slices_of(block, np.array(first)))
+        call("entries_count_users", some, *some.shape, some.itemsize, column, *place, HANDFUL, users, latest)
         first += _ENTRIES_AT_ONCE
-    return counts.clip(max=HANDFUL).astype(np.uint8)
+    return users
 
 
 def has_two_times(block: Block, schema: Schema) -> bool:

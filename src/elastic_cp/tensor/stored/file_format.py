@@ -19,8 +19,9 @@ import xxhash
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
-from elastic_cp.tensor.stored.columns import Column
+from elastic_cp.tensor.stored.columns import Column, bits_for, pack
 
 FORMAT = 3
 """Format 2 has no incomplete rows. Format 1 also has the long keys in a list, as if they were labels."""
@@ -32,6 +33,10 @@ PART = np.dtype([("size", "<i8"), ("checksum", "<u8"), ("least", "<i8"), ("great
 _HEADER = struct.Struct("<4sI")
 _LABELS = struct.Struct("<QQ")
 """Their number, and the size before compression."""
+_IN_BITS = 1 << 63
+"""Marks the number of heads that are packed in bits."""
+_BITS_START = struct.Struct("<QQqQQQ16s")
+"""As in `native/blocks/heads.c`."""
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -42,7 +47,8 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     checksums: tuple[int, ...]
 
     def split(self, data: Array) -> list[Array]:
-        return np.split(data, np.cumsum(self.sizes[:-1]))
+        ends = itertools.pairwise(itertools.accumulate(self.sizes, initial=0))
+        return [data[start:end] for start, end in ends]
 
     def matches(self, data: Array) -> bool:
         return len(data) == sum(self.sizes) and tuple(map(checksum, self.split(data))) == self.checksums
@@ -134,6 +140,31 @@ class Heads(NamedTuple):
         packed = _LABELS.pack(len(labels), len(plain)) + pa.Codec("zstd", 1).compress(plain, asbytes=True)
         return np.frombuffer(packed, np.uint8)
 
+    def pack_bits(self) -> Array | None:
+        """The form that is quick to read, unless the labels have over 16 different bytes.
+
+        It has a packed column of the integers or of the texts' lengths, one of the rows, and 4 bits a letter.
+        """
+        labels, letters, count = self.labels, np.zeros(16, np.uint8), len(self.labels)
+        text = np.empty(0 if labels.text is None else -(-len(labels.text) // 2), np.uint8)
+        if labels.text is not None:
+            call(
+                "heads_pack_text",
+                labels.text,
+                len(labels.text),
+                letters,
+                found := np.zeros(1, np.int64),
+                text,
+            )
+            if found[0] > len(letters):
+                return None
+        numbers = labels.values if labels.text is None else np.diff(labels.values)
+        columns = [pack(own.astype(np.int64, copy=False)) for own in (numbers, self.lengths)]
+        size = labels.values.nbytes + self.lengths.nbytes + (0 if labels.text is None else len(labels.text))
+        ranges = (each for _, least, greatest in columns for each in (least, bits_for(least, greatest)))
+        start = np.frombuffer(_BITS_START.pack(count | _IN_BITS, size, *ranges, letters.tobytes()), np.uint8)
+        return np.concatenate([start, *(packed for packed, _, _ in columns), text])
+
     @staticmethod
     def unpacked_bytes(part: Array) -> int:
         return int(_LABELS.unpack_from(part.data)[1])
@@ -141,6 +172,12 @@ class Heads(NamedTuple):
     @staticmethod
     def unpack(part: Array, *, is_text: bool) -> "Heads":
         count, size = _LABELS.unpack_from(part.data)
+        if count & _IN_BITS:
+            count -= _IN_BITS
+            call("heads_unpack", part, count, int(is_text), plain := np.empty(size, np.uint8))
+            end = (first := 8 * (count + is_text)) + 4 * count
+            labels = Labels(plain[:first].view(np.int64), plain[end:] if is_text else None)
+            return Heads(labels, plain[first:end].view(np.uint32))
         plain = np.frombuffer(
             pa.Codec("zstd").decompress(part.data[_LABELS.size :], size, asbytes=True), np.uint8
         )

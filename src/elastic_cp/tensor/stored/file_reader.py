@@ -88,7 +88,8 @@ class Portion:
         self._entries = file.index.tiles[tiles.start : tiles.stop].tolist()
         self.rows: int = sum(rows for _, _, rows, _ in self._entries)
         self._parts = {at: file.index.parts(at)[tiles.start : tiles.stop].tolist() for at in sections}
-        self._unpacked: tuple[int, Heads, Array, Array] | None = None
+        self._split: tuple[int, Heads, Array, Array] | None = None
+        """The latest tile that a range ended in, with its heads, their hashes and their first rows."""
 
     @functools.cached_property
     def key_bytes(self) -> int:
@@ -114,21 +115,26 @@ class Portion:
 
     def _places(self, low: int, high: int) -> Iterator[tuple[Heads, int, int, int]]:
         """Each cut's heads and tile, its first row there, and its size."""
-        for tile, (first_hash, last_hash, _, _) in enumerate(self._entries):
+        for tile, (first_hash, last_hash, rows, _) in enumerate(self._entries):
             if last_hash < low or first_hash >= high:
                 continue
-            _, heads, hashes, starts = self._heads(tile)
+            if low <= first_hash and last_hash < high:
+                yield self._heads(tile), tile, 0, rows
+                continue
+            if self._split is None or self._split[0] != tile:
+                heads = self._heads(tile)
+                self._split = tile, heads, prefixes(heads.labels), offsets_of(heads.lengths)
+            _, heads, hashes, starts = self._split
             first, end = hashes.searchsorted((low, high)).tolist()
             if size := int(starts[end]) - (start := int(starts[first])):
                 yield Heads(heads.labels.slice(first, end), heads.lengths[first:end]), tile, start, size
 
-    def _heads(self, tile: int) -> tuple[int, Heads, Array, Array]:
-        if self._unpacked is None or self._unpacked[0] != tile:
-            heads = unpacked_heads(self._sections[HEADS][tile], self._file.index.long_column)
-            self._unpacked = tile, heads, prefixes(heads.labels), offsets_of(heads.lengths)
-        return self._unpacked
+    def _heads(self, tile: int) -> Heads:
+        return unpacked_heads(self._sections[HEADS][tile], self._file.index.long_column)
 
     def _live(self, first_row: int, size: int) -> Array | None:
+        if not len(self._file.cancelled):
+            return None
         first, end = self._file.cancelled.searchsorted((first_row, first_row + size)).tolist()
         if first == end:
             return None

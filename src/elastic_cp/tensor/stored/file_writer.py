@@ -67,7 +67,7 @@ class FileWriter:
         self._tile_rows = min(TILE_ROWS, most_rows)
         self._tiles: list[tuple[int, int, int, int]] = []
         self._sections = [_Section([], [], []) for _ in range(1 + len(columns))]
-        self._pool = Pool()
+        self._pool, self._packs_bits = Pool(), True
 
     def add(self, rows: Rows) -> None:
         self._waiting.append(rows)
@@ -126,7 +126,7 @@ class FileWriter:
         self._files.update(
             [first] if first == last else (first + np.flatnonzero(np.bincount(files - first))).tolist()
         )
-        parts = [_Part.of(Heads(rows.labels, rows.lengths).pack())]
+        parts = [_Part.of(self._packed(Heads(rows.labels, rows.lengths)))]
         for at, column in enumerate(self._columns):
             if column.has_long_keys:
                 parts.append(_Part.of(long_keys.pack(rows.long_keys)))
@@ -137,6 +137,13 @@ class FileWriter:
             section.held.append(part.data)
             self.size_bytes += len(part.data)
             self.held_bytes += len(part.data)
+
+    def _packed(self, heads: Heads) -> Array:
+        """In bits, unless that took more room than compression in the file's first tile."""
+        in_bits = heads.pack_bits() if self._packs_bits else None
+        if len(self._tiles) == 1:
+            self._packs_bits = in_bits is not None and len(in_bits) <= len(heads.pack())
+        return in_bits if in_bits is not None and self._packs_bits else heads.pack()
 
     def _renumbered(self, column: int, numbers: Numbers) -> Numbers:
         if column not in self._lists:

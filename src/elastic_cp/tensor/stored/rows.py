@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from elastic_cp.libraries import address
+from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
@@ -16,7 +16,8 @@ from elastic_cp.tensor.tiles.tile import Tile, unpack_fields
 
 HASHES = 1 << 32
 """Ranges are of the hashes' upper 32 bits."""
-_PLACES_AT_ONCE = 16
+_SPARE_PLACES = 32
+"""Vectors may write so many beyond a list."""
 
 
 def bounds(index: int, count: int) -> tuple[int, int]:
@@ -131,7 +132,7 @@ class Rows(NamedTuple):
         marks = np.empty(8 * int(self.lengths.max(initial=1)), np.uint32)
         pairs, found = np.empty((self.size, 2), np.int64), np.zeros(1, np.int64)
         columns = np.array(list(map(address, varying)), np.int64), len(varying)
-        room = marks, np.empty(self.size + _PLACES_AT_ONCE, np.uint32)
+        room = marks, np.empty(self.size + _SPARE_PLACES, np.uint32)
         call("stored_find_equals", self.lengths, len(self.lengths), self.size, *columns, *room, pairs, found)
         return pairs[: found[0], 0], pairs[: found[0], 1]
 
@@ -177,11 +178,18 @@ def _placed_keys(
 
 
 def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:
-    """`in_hash_order` of all together, which is quicker where each list is in that order."""
-    labels, distinct = Labels.concatenate(lists), np.zeros(1, np.int64)
-    rows, firsts = np.empty(len(labels), np.uint32), np.empty(len(labels), np.int64)
-    call("merge_labels", labels.pointer(), labels.hashes(), rows, firsts, distinct)
-    return (labels.take(firsts[: distinct[0]]), rows) if distinct[0] else labels.in_hash_order()
+    """`in_hash_order` of all together, which is quicker where their hashes are spread over one range."""
+    arrays = [(plain(own.values), None if own.text is None else plain(own.text)) for own in lists]
+    described = np.array([(len(own), *map(address, its)) for own, its in zip(lists, arrays, strict=True)])
+    count, merged = int(described[:, 0].sum()), np.zeros(1, np.int64)
+    rows, values = np.empty(count, np.uint32), np.empty(count + 1, np.int64)
+    text = None if lists[0].text is None else np.empty(sum(own.values[-1] for own in lists), np.uint8)
+    call("merge_labels", described, len(lists), count, rows, values, text, merged)
+    if not (found := int(merged[0])):
+        return Labels.concatenate(lists).in_hash_order()
+    if text is None:
+        return Labels(values[:found].copy()), rows
+    return Labels(values[: found + 1].copy(), text[: values[found]].copy()), rows
 
 
 def _merged(parts: Sequence[tuple[Labels, Array, int]]) -> tuple[Labels, Array, list[Array]]:
@@ -190,7 +198,7 @@ def _merged(parts: Sequence[tuple[Labels, Array, int]]) -> tuple[Labels, Array, 
     lengths = np.bincount(slices, np.concatenate([own for _, own, _ in parts])).astype(np.uint32)
     free, places, start = offsets_of(lengths).astype(np.uint32), [], 0
     for _, own, size in parts:
-        room = np.empty(size + _PLACES_AT_ONCE, np.uint32)
+        room = np.empty(size + _SPARE_PLACES, np.uint32)
         call("stored_place", slices[start : (start := start + len(own))], own, len(own), size, free, room)
         places.append(room[:size])
     return labels, lengths, places

@@ -167,6 +167,7 @@ class Window:
         self.question, self._files = question, files
         self.codes: list[dict[int, Array]] = [{} for _ in files]
         """By file and column: for each of the file's own codes the common one, or LEFT_OUT."""
+        self._are_kept: dict[int, Array] = {}
         self._seconds: list[dict[int, Array]] = [{} for _ in files]
         """Likewise its time, for the columns of dates that are compared."""
         self._counted: list[list[tuple[Filter, int, Array]]] = [[] for _ in files]
@@ -186,6 +187,8 @@ class Window:
                         for counted, own in zip(self._counted, codes, strict=True):
                             counted.append((each_filter, index, places[own]))
                 is_kept = self._wanted(column.name, labels) if index in question.sifted else None
+                if is_kept is not None:
+                    self._are_kept[index] = is_kept
                 for tables, own in zip(self.codes, codes, strict=True):
                     tables[index] = (
                         own if is_kept is None else np.where(is_kept[own], own, np.uint32(LEFT_OUT))
@@ -199,6 +202,13 @@ class Window:
         if (emptied := question.options.emptied) and (dated := question.stored.dated_mode):
             noons = np.array(list(map(day_of, emptied))) * DAY_S + DAY_S // 2
             self.seen |= selection.days_seen(noons, dated, question.schema, question.options)
+
+    def kept_labels(self, column: int) -> Labels:
+        """Its labels by code, with one that is kept in the place of each that is left out."""
+        labels, is_kept = self.lists[column], self._are_kept.get(column)
+        if is_kept is None or is_kept.all():
+            return labels
+        return labels.take(np.where(is_kept, np.arange(len(labels)), is_kept.argmax()))
 
     def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
         """`fields` has the column of each field of the body, as `fields_for` gives them."""
@@ -339,16 +349,18 @@ class Window:
 
     def _count_users(self, file: int, cut: Cut) -> None:
         riders = self.question.stored.modes[self.question.dataset.long_mode].source
-        for own, column, table in self._counted[file]:
-            places = table.take(each(cut.numbers(column), cut.size), mode="clip")
+        for own, column, places in self._counted[file]:
+            if not (is_due := filtered_users.are_undecided(own, riders, self.seen.users)[places]).any():
+                continue
+            rows = np.flatnonzero(is_due.take(codes := each(cut.numbers(column), cut.size), mode="clip"))
             unusable = IS_VOID | self.question.bit_of(None) | self.question.bit_of(column)
-            is_live = (each(cut.numbers(VOID), cut.size) & unusable == 0) & (
-                True if cut.is_live is None else cut.is_live
-            )
-            if len(rows := filtered_users.some_of(is_live & (places >= 0))):
+            is_live = each(cut.numbers(VOID, rows), len(rows)) & unusable == 0
+            if len(
+                rows := rows[filtered_users.some_of(is_live & (cut.is_live is None or cut.is_live[rows]))]
+            ):
                 owners = np.searchsorted(offsets_of(cut.lengths), rows, "right") - 1
                 hashes = cut.labels.take(owners).hashes()
-                self.seen |= Seen(users=filtered_users.marks(own, riders, places[rows], hashes))
+                self.seen |= Seen(users=filtered_users.marks(own, riders, places[codes[rows]], hashes))
 
     def _dark(self, file: int, cut: Cut) -> Array:
         """The rows that `--unknown` leaves out, and nothing else does."""

@@ -2,8 +2,10 @@
 
 import itertools
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
@@ -11,37 +13,55 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.tile_opener import BlockOpener, Opened
-from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored.file_reader import Cut, up_to
 from elastic_cp.tensor.stored.rows import merged_labels
 from elastic_cp.tensor.stored.window import LEFT_OUT, Window, fields_for
-from elastic_cp.tensor.tiles.tile_buffer import Bucket
+from elastic_cp.tensor.sums.tables import TIME
+from elastic_cp.tensor.sums.tally import HOUR_BITS
+from elastic_cp.tensor.tiles.tile_buffer import Bucket, most_opened_rows
 
 _MOST_OTHER_MODES, _MOST_INDEX_BITS, _KEY_BITS = 4, 16, 32
 BUCKET_ROWS = 1 << 20
-LONGEST_SORTED = 1 << 16
-"""The sorting network takes longer for each row than the general way does beyond this."""
-MOST_SLICES = 1 << 17
-"""Of a bucket. Each takes room for 32 keys more than it has."""
+MOST_BUCKETS_OF_EVENTS = 8
+"""Events are opened so many buckets at a time if memory allows, so that few tiles are cut."""
+
+
+class _KeyTables(NamedTuple):
+    """What turns one file's codes into keys."""
+
+    parts: dict[int, Array]
+    """By column and code, its bits of a key, or LEFT_OUT. The columns that leave rows out come first."""
+    sifting: int
+    dated: int
+    """Its place among them, or -1."""
+    stamps: Array | None
 
 
 class WindowOpener(BlockOpener):
     def __init__(self, form: RowFormat, window: Window, rows: int, pool: Pool) -> None:
-        question = window.question
+        question, self._keeps_sums = window.question, form.summed is not None
         self._window, self._fields = window, fields_for(question, form)
         binary = loss_named(question.loss).binary
-        super().__init__(form, lambda field: window.lists[self._fields[field] or 0], rows, binary, pool)
+        form = replace(form, summed=form.summed or ())  # The rows of each hour are read from the sums.
+        super().__init__(form, lambda field: window.kept_labels(self._fields[field] or 0), rows, binary, pool)
+        assert self._sums
+        self._tally = self._sums
         self._dated_column = question.column_of(form.schema.dated_mode) if form.schema.dated_mode else None
         call("events_can_open", has_vectors := np.zeros(1, np.bool_))
-        are_events = not (binary or question.schema.value or (self._sums and self._sums.needs_slices))
-        self._parts = self._parts_of_keys(form) if are_events and has_vectors[0] else None
-        self._parts_by_file: dict[int, dict[int, Array]] = {}
-        self._dated_by_file: dict[int, Array] = {}
-        self._stamps_by_file: dict[int, Array] = {}
+        are_events = not (binary or question.schema.value or self._tally.needs_slices)
+        has_hours = self._dated_column is None or self._tally.has(*TIME)
+        self._parts = self._parts_of_keys(form) if are_events and has_hours and has_vectors[0] else None
+        self._tables: dict[int, _KeyTables] = {}
+        self._tallied_modes = sum(1 << mode for mode in self._other_modes() if not self._is_summed(mode))
+
+    @property
+    def buckets_at_once(self) -> int:
+        most = min(most_opened_rows(self._pool) / BUCKET_ROWS, MOST_BUCKETS_OF_EVENTS)
+        return max(1, int(most)) if self._parts else 1
 
     def open_cuts(self, coming: Iterator[tuple[int, Cut]]) -> None:
-        """Those of one bucket, each with the number of its file."""
+        """Those of one range of hashes, each with the number of its file."""
         cuts, is_giant = up_to(coming, max(self._most_whole, 2 * BUCKET_ROWS))
         if is_giant:
             bucket, writer = Bucket(self._pool), Writer(self._pool)
@@ -51,68 +71,93 @@ class WindowOpener(BlockOpener):
                         bucket.write(tile, writer)
             if bucket:
                 self.open(bucket)
-            return
-        if self._parts and cuts:
-            labels, slices = merged_labels([cut.labels for _, cut in cuts])
-            lengths = np.bincount(slices, np.concatenate([cut.lengths for _, cut in cuts]))
-            if len(labels) <= MOST_SLICES and lengths.max() <= LONGEST_SORTED:
-                self._open_events(cuts, labels, slices, lengths.astype(np.uint32))
-                return
-        if tiles := [tile for file, cut in cuts if (tile := self._window.tile(file, cut, self._fields))]:
+        elif self._parts and cuts:
+            self._open_events(cuts)
+        elif tiles := [tile for file, cut in cuts if (tile := self._window.tile(file, cut, self._fields))]:
             self.open(tiles)
 
     def finish(self) -> Opened:
-        for file, rows in self._dated_by_file.items():
-            codes = self._window.codes[file][self._dated_column or 0]
-            np.add.at(self._dated[0], codes[rows > 0], rows[rows > 0])
-        return super().finish()
+        if self._parts:
+            self._read_the_sums()
+        opened = super().finish()
+        return opened if self._keeps_sums else replace(opened, sums=None)
+
+    def _other_modes(self) -> dict[int, Array]:
+        """Each with the row of each of its column's codes."""
+        modes = (mode for mode in range(len(self._labels)) if mode != self._slice_mode)
+        return dict(zip(modes, self._rows_by_code, strict=True))
+
+    def _is_summed(self, mode: int) -> bool:
+        """Whether its margins follow from the sums, so that no row need be tallied for them."""
+        own, stamps = self._form.schema.modes[mode], self._tally.stamps
+        if self._dated_column is None or self._window.question.column_of(own) != self._dated_column:
+            return self._tally.has(own.name)
+        rows, by_stamp = self._other_modes()[mode], np.zeros(stamps.max(initial=0) + 1, np.uint32)
+        by_stamp[stamps] = rows
+        return bool((by_stamp[stamps] == rows).all())
+
+    def _read_the_sums(self) -> None:
+        """Sets the tallies that events have skipped. The sums also have the rows that went the general way."""
+        by_code = np.zeros(len(self._quarters), np.int64)
+        if self._dated_column is not None:
+            stamps, codes = np.unique(self._tally.stamps, return_index=True)
+            by_code[codes] = self._tally.over(*TIME)[stamps >> HOUR_BITS, stamps % (1 << HOUR_BITS)]
+            self._dated = [by_code, np.zeros_like(by_code), np.zeros(len(by_code))]
+        for mode, rows in self._other_modes().items():
+            if not self._tallied_modes >> mode & 1:
+                name, (margins,) = self._form.schema.modes[mode].name, self._margins[mode]
+                is_axis = self._tally.has(name)
+                margins[:] = self._tally.over(name) if is_axis else np.bincount(rows, by_code, len(margins))
 
     def _parts_of_keys(self, form: RowFormat) -> dict[int, Array] | None:
         """By column and code, its bits of a cell's key. None if there are too many cells for such keys."""
         question, parts, shift, last_key = self._window.question, dict[int, Array](), 0, 0
-        others = [mode for at, mode in enumerate(form.schema.modes) if at != self._slice_mode]
-        for mode, rows in zip(reversed(others), reversed(self._rows_by_code), strict=True):
-            column, last = question.column_of(mode), int(rows.max(initial=0))
+        for mode, rows in reversed(self._other_modes().items()):
+            column, last = question.column_of(form.schema.modes[mode]), int(rows.max(initial=0))
             last_key |= last << shift
             if column is None or last >> _MOST_INDEX_BITS or last_key >= LEFT_OUT:
                 return None
             parts[column] = parts.get(column, np.uint32(0)) | rows << np.uint32(shift % _KEY_BITS)
             shift += last.bit_length()
-        return parts if len(others) <= _MOST_OTHER_MODES else None
+        return parts if len(self._rows_by_code) <= _MOST_OTHER_MODES else None
 
-    def _parts_of_file(self, file: int) -> dict[int, Array]:
-        """By the file's own codes, for the columns that make keys or leave rows out. The dated is last."""
+    def _tables_of(self, file: int) -> _KeyTables:
         assert self._parts
-        by_column = {}
-        for column, codes in self._window.codes[file].items():
-            is_left_out = codes == LEFT_OUT
-            if column in self._parts or is_left_out.any():
-                parts = self._parts.get(column, np.zeros(1, np.uint32)).take(codes, mode="clip")
-                by_column[column] = np.where(is_left_out, codes, parts)
-        if (dated := self._dated_column) is not None:
-            by_column[dated] = by_column.pop(dated)
-            self._dated_by_file.setdefault(file, np.zeros(len(by_column[dated]), np.int64))
-            if self._sums and len(self._sums.stamps):
-                self._stamps_by_file[file] = self._sums.stamps.take(
-                    self._window.codes[file][dated], mode="clip"
-                )
-        return by_column
+        sifting, others, codes_by_column = {}, {}, self._window.codes[file]
+        for column, codes in codes_by_column.items():
+            parts = self._parts.get(column, np.zeros(1, np.uint32)).take(codes, mode="clip")
+            if (is_left_out := codes == LEFT_OUT).any():
+                sifting[column] = np.where(is_left_out, codes, parts)
+            elif column in self._parts:
+                others[column] = parts
+        by_column, dated = sifting | others, self._dated_column
+        if dated is None:
+            return _KeyTables(by_column, len(sifting), -1, None)
+        stamps = self._tally.stamps.take(codes_by_column[dated], mode="clip")
+        return _KeyTables(by_column, len(sifting), list(by_column).index(dated), stamps)
 
-    def _open_events(
-        self, cuts: Sequence[tuple[int, Cut]], labels: Labels, slices: Array, lengths: Array
-    ) -> None:
-        known, files = self._parts_by_file, {file for file, _ in cuts}
-        self._parts_by_file = {file: known.get(file) or self._parts_of_file(file) for file in files}
-        described, arrays, live = [], [], 0
+    def _open_events(self, cuts: Sequence[tuple[int, Cut]]) -> None:
+        known, files = self._tables, {file for file, _ in cuts}
+        self._tables = {file: known.get(file) or self._tables_of(file) for file in files}
+        places = {
+            file: [(column, (address(own), len(own))) for column, own in tables.parts.items()]
+            for file, tables in self._tables.items()
+        }
+        columns = np.array([cut.packed[at] + own for file, cut in cuts for at, own in places[file]], np.int64)
+        described, arrays, live, first = [], [], 0, address(columns)
         for file, cut in cuts:
-            parts = self._parts_by_file[file]
-            columns = np.array([(*cut.packed[at], address(own)) for at, own in parts.items()], np.int64)
-            is_kept, its_live = self._window.marks(file, cut)
-            own = plain(cut.lengths), is_kept, self._dated_by_file.get(file), self._stamps_by_file.get(file)
-            described.append((address(columns), len(columns), len(cut.lengths), cut.size, *map(address, own)))
-            arrays.append((columns, own))
-            live += its_live
-        before = self._native.total
+            (parts, sifting, dated, stamps), (is_kept, its_live) = (
+                self._tables[file],
+                self._window.marks(file, cut),
+            )
+            arrays.append(own := (plain(cut.lengths), is_kept, stamps))
+            described.append(
+                (first, len(parts), sifting, dated, len(cut.lengths), cut.size, *map(address, own))
+            )
+            first, live = first + len(parts) * columns.strides[0], live + its_live
+        (labels, slices), before = merged_labels([cut.labels for _, cut in cuts]), self._native.total
         with self._bucket(labels, live) as opening:
-            call("events_open", opening, np.array(described, np.int64), len(described), slices, lengths)
+            call(
+                "events_open", opening, np.array(described, np.int64), len(cuts), slices, self._tallied_modes
+            )
         self._window.count(live, int(self._native.total - before))

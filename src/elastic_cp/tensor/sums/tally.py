@@ -79,6 +79,16 @@ class SumsTally:
     def needs_slices(self) -> bool:
         return self._long is not None
 
+    def has(self, *axes: str) -> bool:
+        """Whether one of its tables has these axes."""
+        return any(set(axes).issubset(own) for own in self._tables)
+
+    def over(self, *axes: str) -> Array:
+        """The sums so far, over axes that it `has`. The long mode must have none."""
+        tables = ((own, *parts[0]) for own, parts in self._tables.items() if set(axes).issubset(own))
+        own, cells, low_bytes = min(tables, key=lambda table: table[1].size)
+        return Table(own, cells + low_bytes).over(axes).values
+
     def begin(self, slices: Labels) -> None:
         """For each bucket in turn."""
         if self.needs_slices:

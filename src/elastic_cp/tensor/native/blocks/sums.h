@@ -20,7 +20,7 @@ typedef struct {
 
 /* A strip of rows. Its `values` are read only for cells of floats. */
 typedef struct {
-    uint32_t stamps[STRIP], rows[MAX_MODES][STRIP];
+    uint32_t stamps[STRIP + 16 /* for a vector beyond the last */], rows[MAX_MODES][STRIP];
     double values[STRIP];
 } SumsStrip;
 

@@ -83,6 +83,54 @@ int wide_positions(const uint32_t *flags, int count, uint32_t *positions) {
     return (vector_bits == 512 ? positions_by_16 : positions_by_8)(flags, count, positions);
 }
 
+AVX512 static void differing_by_16(const uint32_t *one, const uint32_t *other, int64_t count, uint8_t *bits) {
+    for (int64_t i = 0; i < count; i += 16) {
+        uint16_t differ = _mm512_cmpneq_epi32_mask(_mm512_loadu_si512(one + i), _mm512_loadu_si512(other + i));
+        memcpy(bits + i / 8, &differ, 2);
+    }
+    if (count % 16) memcpy(bits + count / 16 * 2, &(uint16_t){load(bits + count / 16 * 2, 2) & low_bits(count % 16)}, 2);
+}
+
+AVX2 static void differing_by_8(const uint32_t *one, const uint32_t *other, int64_t count, uint8_t *bits) {
+    for (int64_t i = 0; i < count; i += 8)
+        bits[i / 8] = ~_mm256_movemask_ps((__m256)_mm256_cmpeq_epi32(_mm256_loadu_si256((const void *)(one + i)),
+                                                                     _mm256_loadu_si256((const void *)(other + i))));
+    if (count % 8) bits[count / 8] &= low_bits(count % 8);
+}
+
+void wide_differing(const uint32_t *one, const uint32_t *other, int64_t count, uint8_t *bits) {
+    (vector_bits == 512 ? differing_by_16 : differing_by_8)(one, other, count, bits);
+}
+
+AVX512 static int64_t chosen_by_16(const uint32_t *numbers, const uint8_t *bits, int64_t count, uint32_t *chosen) {
+    int64_t found = 0;
+    __m512i places = lane_numbers();
+    for (int64_t i = 0; i < count; i += 16, places = _mm512_add_epi32(places, _mm512_set1_epi32(16))) {
+        uint32_t taken = load(bits + i / 8, 2);
+        __m512i some = numbers ? _mm512_loadu_si512(numbers + i) : places;
+        _mm512_storeu_si512(chosen + found, _mm512_mask_compress_epi32(some, taken, some));
+        found += __builtin_popcount(taken);
+    }
+    return found;
+}
+
+AVX2 static int64_t chosen_by_8(const uint32_t *numbers, const uint8_t *bits, int64_t count, uint32_t *chosen) {
+    int64_t found = 0;
+    for (int64_t i = 0; i < count; i += 8) {
+        uint32_t taken = bits[i / 8];
+        __m256i places = _mm256_cvtepu8_epi32(_mm_loadl_epi64((const void *)set_bits[taken]));
+        __m256i some = numbers ? _mm256_permutevar8x32_epi32(_mm256_loadu_si256((const void *)(numbers + i)), places)
+                               : _mm256_add_epi32(places, _mm256_set1_epi32(i));
+        _mm256_storeu_si256((void *)(chosen + found), some);
+        found += __builtin_popcount(taken);
+    }
+    return found;
+}
+
+int64_t wide_chosen(const uint32_t *numbers, const uint8_t *bits, int64_t count, uint32_t *chosen) {
+    return (vector_bits == 512 ? chosen_by_16 : chosen_by_8)(numbers, bits, count, chosen);
+}
+
 /* The instruction takes signed places, so they are counted from the middle of all that 32 bits can reach. */
 AVX512 void wide_look_up(const uint32_t *table, const uint32_t *codes, int count, uint32_t *found) {
     const void *middle = (const void *)((uintptr_t)table + (sizeof *table << 31));
@@ -90,6 +138,17 @@ AVX512 void wide_look_up(const uint32_t *table, const uint32_t *codes, int count
         __mmask16 lanes = first_lanes(count - i);
         __m512i places = _mm512_xor_si512(_mm512_maskz_loadu_epi32(lanes, codes + i), _mm512_set1_epi32(INT32_MIN));
         _mm512_mask_storeu_epi32(found + i, lanes, _mm512_mask_i32gather_epi32(places, lanes, places, middle, 4));
+    }
+}
+
+AVX2 void wide_look_up_few(const uint32_t *table, int size, const uint32_t *codes, int count, uint32_t *found) {
+    __m256i halves[2] = {0};
+    for (int i = 0; i < size; i++) ((Unaligned32 *)halves)[i] = table[i];
+    for (int i = 0; i < count; i += 8) {
+        __m256i some = _mm256_loadu_si256((const void *)(codes + i));
+        __m256 low = (__m256)_mm256_permutevar8x32_epi32(halves[0], some);
+        __m256 high = (__m256)_mm256_permutevar8x32_epi32(halves[1], some);
+        _mm256_storeu_ps((void *)(found + i), _mm256_blendv_ps(low, high, (__m256)_mm256_slli_epi32(some, 28)));
     }
 }
 
@@ -128,7 +187,9 @@ AVX2 bool wide_join_digits(const uint64_t (*letters)[STRIP], const uint64_t *mas
 #define EACH(operation, a, b) (Numbers) _mm256_##operation##_epu32((__m256i)(a), (__m256i)(b))
 #include "network.h"
 
-void wide_sort(uint32_t *numbers, int count) { (vector_bits == 512 ? sort_by_16 : sort_by_8)(numbers, count); }
+void wide_sort(const uint32_t *numbers, int count, uint32_t *sorted) {
+    (vector_bits == 512 ? sort_by_16 : sort_by_8)(numbers, count, sorted);
+}
 #else
 Status wide_allow(int64_t most_bits) { return OK; }
 #endif

@@ -3,7 +3,7 @@
 
 #include "common.h"
 
-enum { WIDE_STRIDE = 16, WIDE_SORTED = 1 << 10, WIDE_LANES = 16 };
+enum { WIDE_STRIDE = 16, WIDE_SORTED = 1 << 10, WIDE_LANES = 16, WIDE_PAIR = 2 * WIDE_LANES };
 
 #if defined(__x86_64__) && __GNUC__ >= 12
 #define HAS_WIDE_CODE
@@ -18,12 +18,22 @@ PRIVATE void wide_load(const uint8_t *records, int64_t stride, int count, uint64
 /* Records of up to 8 bytes. Writes no others. */
 PRIVATE void wide_store(const uint64_t *words, int64_t stride, int count, uint8_t *records);
 
-/* `numbers` has room for WIDE_LANES more. */
-PRIVATE void wide_sort(uint32_t *numbers, int count);
+/* Sorts up to WIDE_SORTED numbers, which may be in place. Both lists have room up to a multiple of WIDE_PAIR. */
+PRIVATE void wide_sort(const uint32_t *numbers, int count, uint32_t *sorted);
+
+/* Gives each place a bit that says whether the lists differ there. It reads up to a multiple of WIDE_LANES. */
+PRIVATE void wide_differing(const uint32_t *one, const uint32_t *other, int64_t count, uint8_t *bits);
+
+/* Takes the numbers whose bits are set, or without `numbers` their places, and returns how many they are. It may work
+ * in place. Both lists have room for WIDE_LANES more. */
+PRIVATE int64_t wide_chosen(const uint32_t *numbers, const uint8_t *bits, int64_t count, uint32_t *chosen);
 
 PRIVATE int wide_positions(const uint32_t *flags, int count, uint32_t *positions);
 
 PRIVATE void wide_look_up(const uint32_t *table, const uint32_t *codes, int count, uint32_t *found);
+
+/* In a table of up to WIDE_LANES. Both lists have room up to a multiple of 8. */
+PRIVATE void wide_look_up_few(const uint32_t *table, int size, const uint32_t *codes, int count, uint32_t *found);
 
 /* Joins two words of hexadecimal digits into one, for a multiple of 4 texts, and adds the kinds of their letters to
  * `kinds`. Bytes outside the masks are 0. Returns false at another letter. */
@@ -42,6 +52,12 @@ INLINE int positions_of(const uint32_t *flags, int count, uint32_t *restrict pos
 INLINE void look_up(const uint32_t *table, const uint32_t *codes, int count, uint32_t *restrict found) {
     if (vector_bits == 512) return wide_look_up(table, codes, count, found);
     UNROLLED for (int i = 0; i < count; i++) found[i] = table[codes[i]];
+}
+
+/* The same in a table of so many, which is quicker if that fits a vector. */
+INLINE void look_up_below(const uint32_t *table, int64_t size, const uint32_t *codes, int count, uint32_t *restrict found) {
+    if (vector_bits && size <= WIDE_LANES) return wide_look_up_few(table, size, codes, count, found);
+    look_up(table, codes, count, found);
 }
 
 /* The word at the start of each of up to STRIP records. */
