@@ -36,7 +36,7 @@ def renumbered(block: Block, rows: Sequence[Array | None], sizes: tuple[int, ...
     }
 
     def renumber(given: Array) -> Array:
-        indices: Array = np.require(given, wide, "CAW")
+        indices: Array = np.require(given, wide, ["C", "A", "W"])
         for start in range(0, len(indices), _ENTRIES_AT_ONCE):
             some = indices[start : start + _ENTRIES_AT_ONCE]
             for column, new_index in tables.items():

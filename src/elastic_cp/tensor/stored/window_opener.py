@@ -97,7 +97,7 @@ class WindowOpener(BlockOpener):
         return bool((by_stamp[stamps] == rows).all())
 
     def _read_the_sums(self) -> None:
-        """Sets the tallies that events have skipped. The sums also have the rows that went the general way."""
+        """Sets the tallies that events skip. The sums also have the rows that went the general way."""
         by_code = np.zeros(len(self._quarters), np.int64)
         if self._dated_column is not None:
             stamps, codes = np.unique(self._tally.stamps, return_index=True)
