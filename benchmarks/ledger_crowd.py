@@ -44,7 +44,7 @@ async def start(folder: Path, machines: int, seconds: float) -> list[float]:
         took.append(time.monotonic() - began)
 
     config = ClusterConfig.load(folder / "cluster.json")
-    polls = [asyncio.create_task(host_list.keep_file_current(config)) for _ in range(machines)]
+    polls = [asyncio.create_task(host_list.keep_file_current(config, lambda: None)) for _ in range(machines)]
     await asyncio.wait([asyncio.create_task(machine(config)) for _ in polls], timeout=seconds)
     return took
 

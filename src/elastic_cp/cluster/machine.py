@@ -32,6 +32,7 @@ from elastic_cp.cluster.processes.launch import Launch, NodePlan, Plan
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.storage import disk, disk_ids, files
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.protocol.core.ports import Member
 
 LOOK_EVERY_S = 2.0
 _NAME_IS_TAKEN = 2
@@ -84,8 +85,13 @@ async def _until_stopped(config: ClusterConfig, data_dir: Path, options: Machine
             with contextlib.suppress(InputError):  # `keep_file_current` reports it.
                 await host_list.record(config)
 
+    def first_node() -> Member | None:
+        with contextlib.suppress(OSError):
+            return disk.occupant(data_dir / "nodes/0")
+        return None
+
     stopped = shutdown_signals.until_stopped(config, data_dir, options.grace_s)
-    await _until_one_ends(stopped, keep_serving(), host_list.keep_file_current(config))
+    await _until_one_ends(stopped, keep_serving(), host_list.keep_file_current(config, first_node))
 
 
 async def _until_one_ends(*work: Coroutine[Any, Any, object]) -> None:

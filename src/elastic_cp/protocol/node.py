@@ -49,7 +49,7 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.load.spellings import SearchKeys
 from elastic_cp.protocol.nodes.early_connections import keep_greeting
 from elastic_cp.protocol.nodes.heartbeat_sender import Following
-from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse
+from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse, WhoLeads
 from elastic_cp.protocol.nodes.messages import EnterSlow, GetSpeed, Leave
 from elastic_cp.protocol.nodes.speeds import enter_slow, tell_speed
 from elastic_cp.protocol.nodes.usage import GetUsage, tell_usage
@@ -247,7 +247,13 @@ class Node:
         self._retentions = Retentions(self._peers, self._following)
         self._peers.on_gone = self._following.hurry
         self._election = Election(
-            host.me, self._registry, self._following, self._make_leader, host.network, host.bookmark
+            host.me,
+            self._registry,
+            self._following,
+            self._make_leader,
+            host.network,
+            host.bookmark,
+            host.ledger_hosts,
         )
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
@@ -261,6 +267,7 @@ class Node:
             GetUsage: functools.partial(tell_usage, host),
             Heartbeat: self._following.hear,
             Rouse: self._following.roused,
+            WhoLeads: self._following.who_leads,
             Forward: self._forwarder.forward,
             Replied: self._forwarder.replied,
             storage.Sweep: self._pass_sweep_on,

@@ -3,38 +3,55 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 
-from elastic_cp.cluster.config import FORMAT, ClusterConfig
+from elastic_cp.cluster.config import FORMAT, ClusterConfig, connect
 from elastic_cp.cluster.ledger import etcd_database
 from elastic_cp.cluster.ledger.gateway import rest_s
 from elastic_cp.cluster.ledger.host_updates import ASK_EVERY_S
 from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Member
 from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.nodes.heartbeats import WhoLeads
+
+LOOK_EVERY_S = 2.0
+NO_NEWS_S = 30.0
 
 log = logging.getLogger(__name__)
 
 
-async def keep_file_current(config: ClusterConfig) -> None:
-    """So that a machine finds the ledger at its next start, however many hosts are replaced until then."""
-    complaint = ""
-    async with contextlib.AsyncExitStack() as stack:
-        stack.push_async_callback((ledger := config.open_ledger()).close)
+async def keep_file_current(config: ClusterConfig, own_node: Callable[[], Member | None]) -> None:
+    """So that a machine finds the ledger at its next start, however many hosts are replaced until then.
+
+    The leader's list comes to `own_node` with its heartbeats. Only a ledger host, or a machine that has long
+    had no such news, asks the ledger.
+    """
+    complaint, began, ask_at = "", now(), 0.0
+    async with connect(config) as (network, ledger):
         while True:
-            began = now()
-            with contextlib.suppress(LedgerUnavailable):
-                config.learn(decode(await ledger.peek(config.replacements_key())))
-            pause_s = ASK_EVERY_S + rest_s(now() - began)
+            node = await asyncio.to_thread(own_node)
+            pulse = await ask(network, node.address, WhoLeads(), ASK_EVERY_S) if node else None
+            if node and pulse and not node.on_ledger_host:
+                config.learn(decode(Entry(pulse.ledger_hosts, 0)))
+                if pulse.lease is None:  # Its node is asking the ledger, which may be swamped by them all.
+                    ask_at = max(ask_at, began + NO_NEWS_S)
+                elif pulse.fit_to_lead:
+                    ask_at = max(ask_at, now() - pulse.age_s + NO_NEWS_S)
+            if (asked_at := now()) >= ask_at:
+                with contextlib.suppress(LedgerUnavailable):
+                    config.learn(decode(await ledger.peek(config.replacements_key())))
+                ask_at = now() + ASK_EVERY_S + rest_s(now() - asked_at)
             try:
                 await record(config)
             except InputError as error:
                 if complaint != str(error):
                     log.warning("%s", complaint := str(error))
-            await asyncio.sleep(pause_s)
+            await asyncio.sleep(LOOK_EVERY_S)
 
 
 async def keep_ledger_current(config: ClusterConfig) -> None:

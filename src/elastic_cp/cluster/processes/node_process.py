@@ -88,6 +88,10 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
+    async def read_ledger_hosts() -> bytes:
+        entry = await ledger.peek(config.replacements_key())
+        return entry.value if entry else b""
+
     threads = ThreadPools()
     reserve_bytes = reserve.for_node(Path(me.data_dir)) if me.on_ledger_host else 0
     return Host(
@@ -108,6 +112,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         ping=ping,
         ask_kernel=functools.partial(ask_kernel, asker=me.address),
         bookmark=Bookmark() if config.is_local else bookmarks.of_node(Path(me.data_dir)),
+        ledger_hosts=None if config.is_local else read_ledger_hosts,
         pools=Pools(
             SpillFolder(Path(me.data_dir, "scratch"), reserve_bytes=reserve_bytes),
             me.memory_bytes,

@@ -227,5 +227,7 @@ class Host:
     ask_kernel: AskKernel = cannot_tell
     bookmark: Bookmark = field(default_factory=Bookmark)
     """For how far the ledger has got."""
+    ledger_hosts: Callable[[], Awaitable[bytes]] | None = None
+    """Reads which hosts of the ledger have been replaced, if it has hosts. May raise LedgerUnavailable."""
     pools: "Pools | None" = None
     """Where jobs keep what may not fit in memory."""

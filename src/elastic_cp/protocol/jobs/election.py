@@ -8,26 +8,30 @@ job's record keeps that harmless. A leader ends when the ledger goes back, and n
 A leader that hears under half of the nodes gives the lease up. If several in a row have, there may be no such
 side, and each then holds on for twice as long as the last, so that any work fits into a term.
 
-Only the successors, who speak to the root of the tree, watch the lease closely. Every other node asks the
-ledger one cheap question at a time, at random moments and ever more rarely, so that they cannot swamp it.
+Only the leader's few candidates watch the lease. Every other node asks them who leads. It turns to the ledger
+only at its start, or if no candidate answers, or if there has been no fit leader for long. Then it asks one
+cheap question at a time, at random moments and ever more rarely, so that they cannot swamp it.
 """
 
 import asyncio
+import contextlib
+import itertools
 import logging
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import Never
 
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.pings import Vanished
 from elastic_cp.protocol.core.ports import Bookmark, LedgerUnavailable, Member, Network, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry
-from elastic_cp.protocol.core.tasks import first, now
+from elastic_cp.protocol.core.tasks import first, first_found, now
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.jobs.witness import A_RENEWAL, Witness
 from elastic_cp.protocol.nodes.heartbeat_sender import GRACE_S, Following
-from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, Probe
+from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, Probe, Pulse, WhoLeads
 from elastic_cp.protocol.nodes.speeds import Starved
 
 RENEW_EVERY_S = 0.5
@@ -49,6 +53,10 @@ MOST_OVERTAKING_RENEWALS = 40
 DEAF_WAIT = 4.0
 """In patiences, for a node that nobody could follow. By then one of another machine has taken the lease."""
 TERMS_TO_FIND_A_MAJORITY = 4
+CANDIDATES_CHANCE_S = 60.0
+"""Without a fit leader for so long, they may all be cut off from the ledger, and other nodes not."""
+ASK_CANDIDATE_S = 1.0
+READ_HOSTS_EVERY_S = 2.0
 FIRST_HOLD_S, MOST_HOLD_DOUBLINGS = 30.0, 5
 
 log = logging.getLogger(__name__)
@@ -63,7 +71,9 @@ class Election:
         make_leader: Callable[[Lease], Leader],
         network: Network,
         bookmark: Bookmark | None = None,
+        ledger_hosts: Callable[[], Awaitable[bytes]] | None = None,
     ) -> None:
+        self._ledger_hosts = ledger_hosts
         self.leader: Leader | None = None
         """Set while this node leads."""
         self._me = me
@@ -109,6 +119,9 @@ class Election:
         following, began = self._following, now()
         watched, watched_since, stagger_s, complaint = -1, began, 0.0, None
         while not self._calm_for_s():
+            if await self._is_left_to_candidates():
+                await asyncio.sleep(self._pause_s(now() - began, 0.0))
+                continue
             due_in_s, followed = 0.0, following.lease
             try:
                 lease, revision = await self._look()
@@ -144,6 +157,27 @@ class Election:
                         continue
             await asyncio.sleep(self._pause_s(now() - began, due_in_s))
         return None
+
+    async def _is_left_to_candidates(self) -> bool:
+        """Whether one is there to see to the lease. This node follows any later leader that it knows of."""
+        following, pulse = self._following, self._following.pulse
+        if pulse.successor or not pulse.candidates or now() - following.fit_at > CANDIDATES_CHANCE_S:
+            return False
+        if following.lease is None or following.lease.leader.id == self._me.id:
+            return False
+        if following.lease == pulse.lease and following.silent_s < pulse.patience_s:
+            return True  # The leader is only unfit, and still names its candidates.
+
+        async def hear(turn: int, address: str) -> Pulse | None:
+            await asyncio.sleep(turn * LOOK_EVERY_S)
+            answer = await ask(self._network, address, WhoLeads(), ASK_CANDIDATE_S)
+            return answer if answer and answer.successor else None
+
+        in_turn = self._random.sample(pulse.candidates, len(pulse.candidates))
+        answer = await first_found(itertools.starmap(hear, enumerate(in_turn)))
+        if answer and answer.lease and following.lease and answer.lease.term > following.lease.term:
+            following.follow(answer.lease)
+        return answer is not None
 
     async def _can_be_called(self) -> bool:
         return await ask(self._network, self._me.address, Probe(), RENEW_EVERY_S) is not None
@@ -228,6 +262,7 @@ class Election:
                 leader.run(predecessor, resigned),
                 self._renew(leader, lease, revision),
                 self._hand_over(leader),
+                *([_tell_ledger_hosts(leader, self._ledger_hosts)] if self._ledger_hosts else []),
             )
         finally:
             self.leader, self._led_until, following.leads = None, now(), False
@@ -261,6 +296,14 @@ class Election:
             leader.heard_from_ledger()
             self._witness.remember(revision, leader.rollback)
             leader.root.renewal_due_at = now() + self._slack_s()
+
+
+async def _tell_ledger_hosts(leader: Leader, read: Callable[[], Awaitable[bytes]]) -> Never:
+    """Machines learn of a replaced host from their nodes' heartbeats."""
+    while True:
+        with contextlib.suppress(LedgerUnavailable):
+            leader.root.ledger_hosts = await read()
+        await asyncio.sleep(READ_HOSTS_EVERY_S)
 
 
 def _hold_s(minority_terms: int) -> float:

@@ -32,6 +32,7 @@ from elastic_cp.protocol.nodes.heartbeats import (
     Places,
     Pulse,
     Rouse,
+    WhoLeads,
 )
 from elastic_cp.protocol.nodes.twins import NameTaken
 
@@ -133,6 +134,11 @@ class Following:
         return replace(
             self._pulse_for(heartbeat.places), heard=heartbeat.serial * self.branch.hear(heartbeat)
         )
+
+    async def who_leads(self, _: WhoLeads) -> Pulse:
+        pulse = replace(self._pulse_for(self._places.version), successor=self.pulse.successor or self.leads)
+        # A candidate learns of a new leader from the ledger, before that one has answered it.
+        return pulse if pulse.lease == self.lease else replace(pulse, lease=self.lease, age_s=self.silent_s)
 
     async def roused(self, request: Rouse) -> Heartbeat:
         """The parent's call stands for a heartbeat, as long as all is well."""

@@ -54,6 +54,10 @@ class Pulse(msgspec.Struct, frozen=True, kw_only=True):
     """The same at present, if a neighbour confirms it. At most a patience."""
     successor: bool = False
     """Whether the receiver is among the first to take over."""
+    candidates: tuple[str, ...] = ()
+    """The addresses of the few that are. Other nodes ask them who leads, and leave the ledger alone."""
+    ledger_hosts: bytes = b""
+    """The ledger's list of replaced hosts, as it stores that."""
     fit_to_lead: bool = True
     """Whether the leader reaches the ledger, and the receiver should not take its lease over a cut."""
     catalog: str = ""
@@ -97,6 +101,12 @@ class Rouse(Request[Heartbeat], frozen=True):
     pulse: Pulse
     sender: str | None
     """None for the leader."""
+
+
+class WhoLeads(Request[Pulse], frozen=True):
+    """Any node answers at once, with the latest that it has heard. `successor` is of that node."""
+
+    urgent = True
 
 
 class Probe(Request[Member], frozen=True):

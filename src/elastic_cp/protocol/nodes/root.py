@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Member, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.tasks import Scope, now
+from elastic_cp.protocol.nodes import candidates
 from elastic_cp.protocol.nodes.busy_cores import Excuses
 from elastic_cp.protocol.nodes.heartbeats import INTERVAL_S, TICK_S, Heard, Heartbeat, Places, Pulse, Rouse
 from elastic_cp.protocol.nodes.machine_pings import Vanishings
@@ -30,6 +31,8 @@ class Root:
         """When the ledger should next show that this node has the lease."""
         self.holds_until = -math.inf
         """Until when it defends the lease even if it hears only a minority."""
+        self.ledger_hosts = b""
+        self._candidates: tuple[str, ...] = ()
         self.tree, self._places, self._placed_generation = tree.Tree(), Places(), -1
         self._lease, self._members, self._peers = lease, members, peers
         self._all_stalled, self._catalog = all_stalled, catalog
@@ -42,8 +45,6 @@ class Root:
         self._heard = Heard()
         self._inherited = tree.Tree()
         """The last leader's."""
-        self._direct: set[str] = set()
-        """The addresses that speak to the root."""
 
     def is_in_a_minority(self) -> bool:
         """The leader that a split surprises sets itself aside, before it has given the others up."""
@@ -66,14 +67,14 @@ class Root:
         members, me = self._members, self._lease.leader
         if not (members.is_slow(me) and me.machine in members.roster.slow):
             return False
-        return any(node.address in self._direct and not members.is_slow(node) for node in members.usable())
+        return any(self._is_in_line(node) and not members.is_slow(node) for node in members.usable())
 
     async def run(self) -> None:
         """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
         members = self._members
         present = [member for member in members.known() if member.id not in members.roster.absent]
         self._inherited = tree.grow(members.known(), present)
-        self._direct = set(self._inherited.children(None))
+        self._choose_candidates(self._inherited, present)
         members.tick(now())
         try:
             while True:
@@ -130,16 +131,14 @@ class Root:
         is_aside = receiver is not None and members.is_aside(receiver)
         # A node that was set aside for a cut may hold what the stalled jobs need, and lead better.
         may_hold_more = receiver is not None and self._all_stalled() and members.is_aside_for_cut(receiver)
-        is_few = len(members.nodes) <= tree.WIDEST
-        is_in_line = is_few or (receiver is not None and receiver.address in self._direct)
-        is_passed_over = receiver is not None and (
-            members.is_slow(receiver) or receiver.incarnation in members.roster.leaving
-        )
+        is_next = receiver is not None and self._is_in_line(receiver) and not self._is_passed_over(receiver)
         return Pulse(
             lease=self._lease,
             patience_s=members.patience_s,
             silence_s=members.silence_s,
-            successor=is_aside or (is_in_line and not is_passed_over),
+            successor=is_aside or is_next,
+            candidates=self._candidates,
+            ledger_hosts=self.ledger_hosts,
             fit_to_lead=now() - self.renewal_due_at < members.patience_s
             and not (members.is_aside(me) or may_hold_more),
             catalog="" if receiver in members.twins else self._catalog(),
@@ -159,4 +158,17 @@ class Root:
             grown = tree.grow(members.known(), [node for node in present if not members.is_slow(node)])
             mesh = None if placement.share_a_host(present) or not members.settled() else members.mesh()
             self.tree, self._places = grown, Places.of(grown, mesh)
-            self._direct = set(grown.children(None))
+            self._choose_candidates(grown, present)
+
+    def _choose_candidates(self, grown: tree.Tree, present: list[Member]) -> None:
+        """Of those that speak to the root, since they notice its loss first."""
+        tops = set(grown.children(None))
+        able = [node for node in present if node.address in tops and not self._is_passed_over(node)]
+        self._candidates = tuple(node.address for node in candidates.choose(able, self._lease.leader))
+
+    def _is_in_line(self, node: Member) -> bool:
+        is_few = len(self._members.nodes) <= candidates.COUNT + 1
+        return is_few or node.address in self._candidates or node == self._lease.leader
+
+    def _is_passed_over(self, node: Member) -> bool:
+        return self._members.is_slow(node) or node.incarnation in self._members.roster.leaving
