@@ -74,7 +74,7 @@ class Site:
         options = InputOptions.for_new_job({"leave_out": {"a": cards}})
         spec = Spec(inputs=("/",), options=options, settings=Settings(rank=rank), smaller_ranks=(*smaller,))
         record = JobRecord(id=self.random.randbytes(8).hex(), submitted_at=0.0, spec=spec)
-        blocks = block_count(record, len(self.members), ROWS)
+        blocks = block_count(record, len(self.members), ROWS, spread_out=True)
         grid, shards = Grid((blocks, 1, 1, 1), 0), blocks + owners
         sized = lambda: self.random.randrange(1 << 27, 1 << 28)  # noqa: E731
         layout = Layout(
@@ -134,7 +134,7 @@ def test_a_job_on_every_core_fits(config, site, ranks, owners):  # noqa: F811
     with_ledger(config, work)
 
 
-def test_the_weekly_job_gets_a_block_for_each_core(site):
+def test_the_weekly_job_can_have_a_block_for_each_core(site):
     assert site.record([32], 181).layout.grid.blocks == MACHINES * CORES
 
 

@@ -77,6 +77,7 @@ class Root:
         self._choose_candidates(self._inherited, present)
         members.tick(now())
         try:
+            self._call_the_absent()
             while True:
                 self._complaints.clear()
                 self._probe_the_doubtful()
@@ -87,6 +88,15 @@ class Root:
                 self._place_nodes()
         finally:
             self._scope.close()
+
+    def _call_the_absent(self) -> None:
+        """The last leader may have lost them in a split. Only candidates would soon learn of this one."""
+        known, absent = self._members.known(), self._members.roster.absent
+        tops = set(tree.grow(known, known).children(None))
+        for member in known:
+            if member.id in absent and member.address in tops:
+                self._probing.add(member)
+                self._scope.spawn(self._probe(member))
 
     def _probe_the_doubtful(self) -> None:
         members, parents = self._members, self._inherited.parents

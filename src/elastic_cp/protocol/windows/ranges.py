@@ -24,10 +24,13 @@ MOST_WEIGHED_RANGES, MOST_WEIGHED_FILES = 256, 16
 async def find(view: View, files: Iterable[Named]) -> None:
     """Enters their live holders in the view's inventory. A fit may need only a damaged copy's sound parts."""
     members = view.cluster.members
-    if names := [each.name for each in files if each.name not in view.inventory.holders]:
+    if wanted := [each for each in files if each.name not in view.inventory.holders]:
+        names, recorded = [each.name for each in wanted], {h for each in wanted for h in each.stored.holders}
         weeks = tuple(sorted({name.rpartition("/")[2].partition("-")[0] for name in names}))
         alive = members.alive()
         quick = [node for node in alive if view.spec.change or not members.is_slow(node)]
+        if not view.spec.change and len(view.members) < len(quick):  # A small job leaves other nodes alone.
+            quick = [node for node in quick if node.id in recorded]
         found = await view.find(names, quick, weeks)
         if quick != alive and not all(map(found.of, names)):
             found = await view.find(names, alive, weeks)
