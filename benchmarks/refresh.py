@@ -1,10 +1,11 @@
 """Times the weekly refresh on a local cluster: add a raw week, drop the oldest, fit warm, and export.
 
-    python benchmarks/refresh.py FOLDER [--refreshes 1] [--riders N] [--key] [--cold] [--nightly]
+    python benchmarks/refresh.py FOLDER [--refreshes 1] [--riders N] [--key] [--cold] [--two-commands]
 
 The first run in a folder also adds the first weeks and fits them cold. Later runs go on from there. Raw files
 are written a week at a time, dropped from the page cache, and deleted once they are added. Every total is
-checked against the generator's count.
+checked against the generator's count. `--two-commands` times `dataset add` and `fit`, as releases without
+`refresh` need.
 """
 
 import argparse
@@ -15,7 +16,7 @@ import subprocess
 from datetime import date, timedelta
 from pathlib import Path
 
-from job import COMMAND, evict, timed_fit, watched
+from job import COMMAND, evict, watched
 from one_machine import generated
 from spans import by_name
 
@@ -34,6 +35,31 @@ class Weekly:
         self.taps = json.loads(self._counted.read_text()) if self._counted.exists() else []
 
     def add(self) -> float:
+        args, week = self._args, self._next_week()
+        days = sorted({path.stem.rpartition("-")[0] for path in week.glob("*.parquet")})
+        inputs = [week / f"{day}-*.parquet" for day in days] if args.nightly else [week]
+        options = ["--modes", COLUMNS, *(["--key", "card,transaction"] if args.key else ["--no-key"])]
+        if len(self.taps) > args.weeks and not args.keep:
+            options += ["--drop-before", self._first_day() + timedelta(7)]
+        seconds = sum(self._add_files(files, *options) for files in inputs)
+        self._let_go(week)
+        self.show_spans()
+        return seconds
+
+    def fit(self, name: str, *options: object) -> dict:
+        since = ["--since", str(self._first_day())] * self._args.keep
+        return self._fitted(name, ["fit", f"dataset:{NAME}", "--rank", 32, *since, *options])
+
+    def refresh(self, name: str, *options: object) -> dict:
+        until = self._first_day() + timedelta(7 * self._args.weeks + 6)
+        week, period = self._next_week(), ["--weeks", self._args.weeks, "--until", until]
+        figures = self._fitted(
+            name, ["refresh", NAME, week, *period, *["--keep"] * self._args.keep, *options]
+        )
+        self._let_go(week)
+        return figures
+
+    def _next_week(self) -> Path:
         args, week = self._args, self._folder / f"week-{len(self.taps):03}"
         options = ["--raw", "--riders", args.riders, "--week", len(self.taps), *ROUGH * args.key]
         options += ["--stations", args.stations]
@@ -41,40 +67,38 @@ class Weekly:
         self.taps.append(sum(json.loads(path.read_text())["taps"] for path in week.glob("_totals*.json")))
         os.sync()
         evict(self._folder if args.cold else week)
-        days = sorted({path.stem.rpartition("-")[0] for path in week.glob("*.parquet")})
-        inputs = [week / f"{day}-*.parquet" for day in days] if args.nightly else [week]
-        options = ["--modes", COLUMNS, *(["--key", "card,transaction"] if args.key else ["--no-key"])]
-        if len(self.taps) > args.weeks and not args.keep:
-            options += ["--drop-before", self._first_day() + timedelta(7)]
-        seconds = sum(self._add_files(files, *options) for files in inputs)
-        shutil.rmtree(week)
-        self.show_spans()
-        self._counted.write_text(json.dumps(self.taps))
-        return seconds
+        return week
 
-    def fit(self, name: str, *options: object) -> dict:
-        out, since = self._folder / name, ["--since", str(self._first_day())] * self._args.keep
-        run = timed_fit(f"dataset:{NAME}", [*self.cluster, *since, *options], verify=False, keep=out)
-        total, taps = (
-            json.loads((out / "result.json").read_text())["total"],
-            sum(self.taps[-self._args.weeks :]),
-        )
-        if total != taps or not run["converged"] or run["failures"]:
-            raise SystemExit(f"total {total} of {taps}: {run}")
+    def _let_go(self, week: Path) -> None:
+        shutil.rmtree(week)
+        self._counted.write_text(json.dumps(self.taps))
+
+    def _fitted(self, name: str, words: list) -> dict:
+        seconds, _ = watched([*COMMAND, *words, "--out", self._folder / name, *self.cluster], 60)
+        result = json.loads((self._folder / name / "result.json").read_text())
+        failures = [event for event in result["events"] if event["kind"] == "failure"]
+        taps = sum(self.taps[-self._args.weeks :])
+        if result["total"] != taps or not result["converged"] or failures:
+            raise SystemExit(
+                f"total {result['total']} of {taps}, converged {result['converged']}: {failures}"
+            )
+        phases = [*self.phases_of_last_job(), f"export {result['seconds']['export']:.2f}"]
         self.show_spans()
         with Cluster(self.cluster[1]) as cluster:
-            cluster.job(cluster.jobs()[-1].job).delete()
-        return {key: run[key] for key in ("seconds", "fit", "nnz", "exchanges", "phases")}
+            cluster.job(result["job"]).delete()
+        figures = {key: result[key] for key in ("fit", "nnz", "exchanges")}
+        return {"seconds": round(seconds, 2), **figures, "phases": phases}
 
     def show(self) -> dict:
         return json.loads(
             subprocess.check_output([*COMMAND, "dataset", "show", NAME, "--json", *self.cluster])
         )
 
-    def phases_of_last_job(self) -> dict:
+    def phases_of_last_job(self) -> list[str]:
+        """In their order, since a refresh has some of them twice."""
         with Cluster(self.cluster[1]) as cluster:
-            record = cluster._run(cluster._control.jobs())[-1]
-        return {phase: round(spent, 2) for phase, spent in record.seconds.items()}
+            record = cluster._run(cluster._control.job(cluster.jobs()[-1].job))
+        return [f"{phase.name} {phase.end - phase.start:.2f}" for phase in record.phases]
 
     def show_spans(self) -> None:
         """Of the last job: those of over 0.1 s a node, as their wall and their processor seconds."""
@@ -108,16 +132,15 @@ def measure(weekly: Weekly, args: argparse.Namespace) -> None:
         show("adds", [weekly.add() for _ in range(args.weeks)])
         show("cold", weekly.fit("last", "--modes", MODES))
     for _ in range(args.refreshes):
-        add, phases = weekly.add(), weekly.phases_of_last_job()
-        fit = weekly.fit("next", "--warm-start", args.folder / "last")
+        start = "next", "--warm-start", args.folder / "last"
+        if args.two_commands or args.nightly:
+            add, phases, fit = weekly.add(), weekly.phases_of_last_job(), weekly.fit(*start)
+            figures = {"seconds": round(add + fit["seconds"], 2), "add": [add, phases], "fit": fit}
+        else:
+            figures = weekly.refresh(*start)
         shutil.rmtree(args.folder / "last")
         (args.folder / "next").rename(args.folder / "last")
         shown = weekly.show()
-        figures = {
-            "seconds": round(add + fit["seconds"], 2),
-            "add": [add, phases],
-            "fit": fit,
-        }
         show("refresh", figures | {"bytes a row": round(shown["bytes"] / shown["rows"], 2)})
     if args.beside_cold:
         show("cold", weekly.fit("cold", "--modes", MODES))
@@ -133,6 +156,7 @@ def main() -> None:
     parser.add_argument("--weeks", type=int, default=8, help="in the window")
     parser.add_argument("--key", action="store_true", help="with late, repeated and corrected rows")
     parser.add_argument("--cold", action="store_true", help="drop the dataset from the page cache too")
+    parser.add_argument("--two-commands", action="store_true", help="add, and then fit")
     parser.add_argument("--nightly", action="store_true", help="add each day by itself")
     parser.add_argument("--spans", action="store_true", help="show where the nodes spent their time")
     parser.add_argument("--keep", action="store_true", help="drop no week")
