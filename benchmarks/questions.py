@@ -45,7 +45,9 @@ class Questions:
 
 
 def measure(questions: Questions, folder: Path, only: list[str] | None) -> None:
-    last = date.fromisoformat(json.loads(questions.run("dataset", "show", "taps", "--json")[1].stdout)["dates"][1])
+    last = date.fromisoformat(
+        json.loads(questions.run("dataset", "show", "taps", "--json")[1].stdout)["dates"][1]
+    )
     newest, two_weeks = (f"--since {last - timedelta(days - 1)}" for days in (7, 14))
     fits = {
         "window": f"--modes {RIDERS} --rank 32",
@@ -81,7 +83,9 @@ def main() -> None:
     parser.add_argument("--command", default="elastic-cp")
     parser.add_argument("--only", nargs="+")
     args = parser.parse_args()
-    subprocess.run([args.command, "cluster", "up", cluster := args.folder / "cluster"], check=True, capture_output=True)
+    subprocess.run(
+        [args.command, "cluster", "up", cluster := args.folder / "cluster"], check=True, capture_output=True
+    )
     try:
         with tempfile.TemporaryDirectory(dir=args.folder) as scratch:
             measure(Questions(args.command, cluster), Path(scratch), args.only)

@@ -3,10 +3,9 @@
 import asyncio
 
 import pytest
-from typer.testing import CliRunner
 
 from elastic_cp import Stalled
-from elastic_cp.cli import app
+from elastic_cp.cli import run
 from elastic_cp.cluster.ledger.sqlite_ledger import SqliteLedger
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
@@ -16,7 +15,7 @@ from tests.cli.running import TAP_MODES
 
 def invoke(command, job, cluster, folder, timeout_s):
     options = ["--cluster", cluster.config.path, "--out", folder / "out", "--stall-timeout", timeout_s]
-    return CliRunner().invoke(app, [command, job, *map(str, options)])
+    run([command, job, *map(str, options)])
 
 
 @pytest.mark.parametrize("command", ["wait", "export"])
@@ -37,7 +36,8 @@ def test_an_outage_that_outlasts_one_call_is_waited_out(command, cluster, taps_c
 @pytest.mark.parametrize("command", ["wait", "export"])
 def test_one_that_outlasts_the_timeout_ends_as_a_stall(command, cluster, tmp_path, monkeypatch):
     monkeypatch.setattr(SqliteLedger, "read", lambda *_: asyncio.Future())
-    assert isinstance(invoke(command, "any", cluster, tmp_path, 1).exception, Stalled)
+    with pytest.raises(Stalled):
+        invoke(command, "any", cluster, tmp_path, 1)
 
 
 @pytest.mark.parametrize("command", ["wait", "export"])
@@ -55,5 +55,7 @@ def test_the_stall_says_what_failed_and_what_the_hosts_wait_for(command, cluster
     # The time runs out once there has been a chance to ask, or else after a while.
     has_run_out = property(lambda patience: len(asked) > 1 or patience.waited_s > 20)
     monkeypatch.setattr(Patience, "has_run_out", has_run_out)
-    said = str(invoke(command, "any", cluster, tmp_path, 1).exception)
+    with pytest.raises(Stalled) as stall:
+        invoke(command, "any", cluster, tmp_path, 1)
+    said = str(stall.value)
     assert "its certificate fails" in said and "run cluster resume" in said

@@ -10,9 +10,9 @@ from pathlib import Path
 import pyarrow.csv
 import pyarrow.parquet
 import pytest
-import typer.main
 
-from elastic_cp.cli import app
+from elastic_cp.cli import arguments
+from elastic_cp.cli.commands import ALL
 from elastic_cp.client.results.summary import Summary
 from tests.cli.running import COMMAND, run, run_json, taps, with_outage
 
@@ -110,11 +110,12 @@ def test_the_python_page(desk):
 
 
 def test_the_reference_names_every_command_option_and_field():
-    def names(command):
-        for parameter in command.params:
-            yield from (flag for flag in parameter.opts if flag.startswith("--"))
-        for name, subcommand in getattr(command, "commands", {}).items():
-            yield from (name, *names(subcommand))
+    def names():
+        for words, command in ALL.commands():
+            yield from words.split()
+            yield from (
+                flag for parameter in arguments.parameters_of(command) for flag in parameter.flags[:1]
+            )
 
     def section(page, heading):
         return (DOCS / page).read_text().split(f"\n## {heading}\n")[1].split("\n#")[0]
@@ -122,7 +123,7 @@ def test_the_reference_names_every_command_option_and_field():
     commands = (DOCS / "cli.md").read_text()
     commands += section("input.md", "Options") + section("machines.md", "Options of `node`")
     results = section("formats.md", "`result.json`")
-    assert [name for name in names(typer.main.get_command(app)) if name not in commands] == []
+    assert [name for name in names() if name not in commands] == []
     assert [field for field in Summary.__struct_fields__ if f"`{field}`" not in results] == []
 
 

@@ -1,9 +1,9 @@
 """`fit --cluster` keeps to its own timeout, also if the ledger is away when it begins."""
 
-from typer.testing import CliRunner
+import pytest
 
 from elastic_cp import Stalled
-from elastic_cp.cli import app
+from elastic_cp.cli import run
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.registry import Registry
 from tests.cli.running import TAP_MODES
@@ -12,7 +12,7 @@ from tests.cli.running import TAP_MODES
 def fit(taps_csv, cluster, folder, timeout_s):
     options = ["--cluster", cluster.config.path, "--out", folder / "out", "--stall-timeout", timeout_s]
     modes = ["--modes", ",".join(TAP_MODES)]
-    return CliRunner().invoke(app, ["fit", *map(str, [taps_csv, "--rank", 2, *modes, *options])])
+    run(["fit", *map(str, [taps_csv, "--rank", 2, *modes, *options])])
 
 
 def test_a_fit_waits_out_an_outage_before_it_submits(cluster, taps_csv, tmp_path, monkeypatch):
@@ -38,4 +38,5 @@ def test_a_fit_that_never_reaches_the_ledger_ends_as_a_stall(cluster, taps_csv, 
 
     for name in ("lease", "create_job"):
         monkeypatch.setattr(Registry, name, away)
-    assert isinstance(fit(taps_csv, cluster, tmp_path, 1).exception, Stalled)
+    with pytest.raises(Stalled):
+        fit(taps_csv, cluster, tmp_path, 1)

@@ -2,10 +2,8 @@
 
 import inspect
 
-import typer.main
-
 import elastic_cp
-from elastic_cp.cli import app
+from elastic_cp import cli
 
 
 def of_command(command, path):
@@ -17,6 +15,20 @@ def of_command(command, path):
                 yield f"{path} without {flag}"
     for name, subcommand in getattr(command, "commands", {}).items():
         yield from of_command(subcommand, f"{path} {name}")
+
+
+def of_todays_commands():
+    """Releases up to fe49e0b7 have Typer's `app` instead."""
+    from elastic_cp.cli import arguments, commands
+
+    yield from ("elastic-cp", "elastic-cp --version", "elastic-cp without --version")
+    for words, command in commands.ALL.commands():
+        yield from (f"elastic-cp {words.split()[0]}", path := f"elastic-cp {words}")
+        for parameter in arguments.parameters_of(command):
+            for flag in parameter.flags or [parameter.name]:
+                yield f"{path} {flag}"
+                if not parameter.is_required:
+                    yield f"{path} without {flag}"
 
 
 def of_python(thing, path):
@@ -33,7 +45,12 @@ def of_python(thing, path):
 
 
 def names():
-    yield from of_command(typer.main.get_command(app), "elastic-cp")
+    if hasattr(cli, "app"):
+        import typer.main
+
+        yield from of_command(typer.main.get_command(cli.app), "elastic-cp")
+    else:
+        yield from of_todays_commands()
     for name in elastic_cp.__all__:
         yield from of_python(getattr(elastic_cp, name), name)
 

@@ -1,116 +1,55 @@
 """The `elastic-cp` command. Commands import what they need when they run, so that each starts quickly."""
 
-import functools
 import io
-import itertools
+import os
 import signal
 import sys
-from collections.abc import Callable
-from pathlib import Path
-from typing import Any
+from collections.abc import Sequence
 
-import typer
-
-from elastic_cp.cli import (
-    analysis,
-    assign_command,
-    clusters,
-    data,
-    datasets,
-    erase_command,
-    fit_commands,
-    jobs,
-    refresh_command,
-    results,
-)
+from elastic_cp.cli import arguments, commands
+from elastic_cp.cli.arguments import Exit, UsageError
+from elastic_cp.cli.commands import Group
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
-from elastic_cp.errors import ElasticError, InputError, Stalled, require_local, require_utf8
+from elastic_cp.errors import ElasticError, InputError, Stalled, require_utf8
 from elastic_cp.version import __version__
 
-app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
-_LISTS = ("--modes", "--key", "--columns", "--missing", "--closed", "--unknown", "--fix", "--by")
-_PANELS: dict[str, tuple[Callable[..., None], ...]] = {
-    "Fit": (
-        fit_commands.demo,
-        data.generate,
-        data.inspect,
-        fit_commands.fit,
-        fit_commands.submit,
-        refresh_command.refresh,
-    ),
-    "Results": (
-        results.export,
-        results.verify,
-        results.report,
-        assign_command.assign,
-        analysis.changes,
-        results.anomalies,
-        analysis.expected,
-        analysis.score,
-        analysis.track,
-        results.strip,
-        erase_command.erase,
-    ),
-    "Jobs": (
-        jobs.status,
-        jobs.jobs,
-        jobs.versions,
-        jobs.wait,
-        jobs.logs,
-        jobs.trace,
-        jobs.cancel,
-        jobs.restart,
-        jobs.delete,
-    ),
-    "Clusters": (clusters.node, clusters.dashboard),
-}
-for panel, commands in _PANELS.items():
-    for command in commands:
-        app.command(rich_help_panel=panel)(command)
-app.add_typer(datasets.app, name="dataset", rich_help_panel="Fit")
-app.add_typer(clusters.app, name="cluster", rich_help_panel="Clusters")
+def run(words: Sequence[str], name: str = "elastic-cp", group: Group = commands.ALL) -> None:
+    """Runs the command that the words name. Raises `Exit` for any status but 0."""
+    if not words or words[0] == "--help":
+        print(_help_of(name, group))
+        if not words:
+            raise Exit(BAD_INPUT)
+        return None
+    if words[0] == "--version" and group is commands.ALL:
+        return print(f"elastic-cp {__version__}")
+    if words[0] not in group.names():
+        problem = f"there is no command {words[0]!r}{arguments.nearest(words[0], group.names())}"
+        raise UsageError(f"{problem}\nSee `{name} --help`.")
+    found, name, words = group.member(words[0]), f"{name} {words[0]}", words[1:]
+    if isinstance(found, Group):
+        return run(words, name, found)
+    if arguments.asks_for_help(found, words):
+        from elastic_cp.cli import help_pages
+
+        return print(help_pages.of_command(name, found))
+    try:
+        values = arguments.values_for(found, words)
+    except UsageError as error:
+        raise UsageError(f"{error}\nSee `{name} --help`.") from None
+    return found(**values)
 
 
-def _with_local_paths(command: Callable[..., Any]) -> Callable[..., Any]:
-    """Parameters that take a URL are text. In a `Path`, one would become a local folder."""
+def _help_of(name: str, group: Group) -> str:
+    from elastic_cp.cli import help_pages
 
-    @functools.wraps(command)
-    def checked(**values: object) -> Any:
-        for value in values.values():
-            if isinstance(value, Path):
-                require_local(value)
-        return command(**values)
+    def about(word: str) -> str:
+        found = group.member(word)
+        return found.about if isinstance(found, Group) else (found.__doc__ or "").partition("\n")[0]
 
-    return checked
-
-
-for registered in (each for group in (app, clusters.app, datasets.app) for each in group.registered_commands):
-    registered.callback = registered.callback and _with_local_paths(registered.callback)
-
-
-def _print_version(asked: bool) -> None:
-    if asked:
-        print(f"elastic-cp {__version__}")
-        raise typer.Exit
-
-
-@app.callback()
-def _root(
-    version: bool = typer.Option(False, "--version", callback=_print_version, help="Print the version."),
-) -> None:
-    """Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster."""
-
-
-def _refuse_lists_given_twice(arguments: list[str]) -> None:
-    """The last value would win, where other options add up."""
-    values: dict[str, str] = {}
-    for word, following in itertools.pairwise([*itertools.takewhile("--".__ne__, arguments), ""]):
-        option, is_joined, value = word.partition("=")
-        value = value if is_joined else following
-        if option in _LISTS and values.setdefault(option, value) != value:
-            joined = "one file with all the rows" if option == "--unknown" else f"{values[option]},{value}"
-            raise InputError(f"{option} is given twice; give it once, as with {joined}")
+    entries = [(section, word, about(word)) for section, words in group.sections.items() for word in words]
+    entries += [("Options", "--version", "Print the version.")] * (group is commands.ALL)
+    return help_pages.page(f"{name} COMMAND [--help] ...", group.about, entries)
 
 
 def main() -> None:
@@ -124,8 +63,16 @@ def main() -> None:
     try:
         for argument in sys.argv[1:]:
             require_utf8(argument)
-        _refuse_lists_given_twice(sys.argv[1:])
-        app(prog_name="elastic-cp")
+        run(sys.argv[1:])
+        if sys.stdout:
+            sys.stdout.flush()
+    except Exit as end:
+        sys.exit(end.status)
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
+    except BrokenPipeError:  # As into `head`. The interpreter must not try to flush the rest.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+        sys.exit(FAILED)
     except MemoryError as error:
         say(f"error: out of memory ({error})" if str(error) else "error: out of memory")
         sys.exit(FAILED)

@@ -4,10 +4,9 @@ import warnings
 from pathlib import Path
 from typing import Annotated
 
-from typer import Argument, Exit, Option
-
 from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Argument, Exit, Option
 from elastic_cp.cli.job_display import watching
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, answer_table, say
 from elastic_cp.errors import STALL_TIMEOUT_S
@@ -58,7 +57,6 @@ def expected(
         answer(str(out))
 
 
-@p.with_flags
 def score(
     result_dir: p.ResultDir,
     inputs: p.Inputs,
@@ -104,7 +102,6 @@ def score(
         raise Exit(NOT_CONVERGED)
 
 
-@p.with_flags
 def changes(
     result_dir: p.ResultDir,
     by: Annotated[str, Option(metavar="MODE", help="A public mode, such as station, or component.")],

@@ -4,11 +4,10 @@ import warnings
 from pathlib import Path
 from typing import Annotated
 
-from typer import Argument, Option
-
 import elastic_cp
 from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Argument, Option
 from elastic_cp.cli.clusters import Memory
 from elastic_cp.cli.job_display import watching
 from elastic_cp.cli.output import answer, answer_json, say

@@ -6,18 +6,14 @@ import re
 from pathlib import Path
 from typing import Annotated
 
-import typer
-from typer import Argument, Option
-
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Argument, Option
 from elastic_cp.cli.output import answer
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import DEFAULT_GRACE_S, DEFAULT_NODE_PORT, ClusterConfig
 from elastic_cp.errors import InputError
 from elastic_cp.resources import parse_memory
-
-app = typer.Typer(no_args_is_help=True, help="Start, stop and look after clusters.")
 
 Memory = Annotated[
     str | None,
@@ -65,7 +61,6 @@ def _with_machines(folders: list[str] | None, on: list[str] | None) -> dict[Path
     return found
 
 
-@app.command()
 def up(
     folder: Folder,
     nodes: Annotated[
@@ -79,14 +74,12 @@ def up(
     answer(f"{folder}: {alive} nodes are up, all on this host; use it with --cluster {folder}")
 
 
-@app.command()
 def down(folder: Folder) -> None:
     """Stop a local cluster and keep its data."""
     local.down(folder)
     answer(f"{folder}: stopped")
 
 
-@app.command()
 def init(
     file: Annotated[Path, Argument(help="The cluster file to write.")],
     ledger: Annotated[
@@ -117,7 +110,6 @@ def init(
     )
 
 
-@app.command()
 def declare(
     cluster: p.ClusterPath,
     data_folder: DataFolders = None,
@@ -148,7 +140,6 @@ def declare(
         )
 
 
-@app.command()
 def drain(
     name: NodeOrMachine,
     cluster: p.ClusterPath,
@@ -160,7 +151,6 @@ def drain(
     answer(f"{name}: {'back in service' if undo else 'draining'}")
 
 
-@app.command()
 def forget(
     name: NodeOrMachine,
     cluster: p.ClusterPath,
@@ -177,7 +167,6 @@ def forget(
     answer(f"{name}: forgotten")
 
 
-@app.command()
 def resume(
     cluster: p.ClusterPath,
     lose_history: Annotated[
@@ -196,7 +185,6 @@ def resume(
     answer("the ledger has resumed")
 
 
-@app.command()
 def replace(
     old: Annotated[str, Argument(metavar="OLD", help="A ledger host, running or gone.")],
     new: Annotated[str, Argument(metavar="NEW[:PORT]", help="The host that takes its place.")],

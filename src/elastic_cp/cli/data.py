@@ -6,10 +6,9 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
-from typer import Argument, Option
-
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Argument, Option
 from elastic_cp.cli.job_display import value_line
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line
 from elastic_cp.client.wording import size
@@ -17,7 +16,7 @@ from elastic_cp.errors import InputError
 
 _MOST_ROWS = 40
 _END_ROWS = 7
-_for_raw = partial(Option, rich_help_panel="With --raw")
+_for_raw = partial(Option, section="With --raw")
 
 
 def generate(
@@ -72,7 +71,6 @@ def generate(
     answer(f"{folder}: {said}")
 
 
-@p.with_flags
 def inspect(
     inputs: p.Inputs,
     flags: p.InputFlags,

@@ -5,10 +5,9 @@ from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import msgspec
-import typer
-from typer import Argument, Option
 
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Argument, Option
 from elastic_cp.cli.job_display import change_line, showing_stalls, watching
 from elastic_cp.cli.output import answer, answer_json, answer_table, say
 from elastic_cp.client.wording import size
@@ -20,7 +19,6 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-app = typer.Typer(no_args_is_help=True, help="Keep rows on a cluster, and fit them as dataset:NAME.")
 
 Name = Annotated[str, Argument(metavar="NAME")]
 Yes = Annotated[
@@ -35,7 +33,6 @@ EqualRows = Annotated[
     Option(
         "--equal-rows-are-usual/--equal-rows-are-rare",
         help="Without a key: whether to take rows that equal stored ones, from now on.",
-        show_default=False,
     ),
 ]
 Moved = Annotated[
@@ -91,8 +88,6 @@ def _move(text: str) -> tuple[str, str]:
     return old, new
 
 
-@app.command()
-@p.with_flags
 def add(
     name: Name,
     inputs: p.Inputs,
@@ -137,7 +132,6 @@ def add(
     _announce(name, changed, as_json)
 
 
-@app.command("list")
 def list_all(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     """List the datasets."""
     with showing_stalls(cluster) as connected:
@@ -152,7 +146,6 @@ def list_all(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     answer_table(("DATASET", "VERSION", "ROWS", "SIZE", "COPIES"), rows)
 
 
-@app.command()
 def show(name: Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     """Show a dataset's version, columns, size and copies, and the rows of each day."""
     with showing_stalls(cluster) as connected:
@@ -222,7 +215,6 @@ def _notes(facts: "DatasetFacts") -> Iterator[str]:
         )
 
 
-@app.command()
 def drop(
     name: Name,
     cluster: p.ClusterPath,
@@ -249,7 +241,6 @@ def drop(
     _announce(name, confirmed(change, yes), as_json)
 
 
-@app.command()
 def unload(
     name: Name,
     cluster: p.ClusterPath,
@@ -266,7 +257,6 @@ def unload(
     _announce(name, changed, as_json)
 
 
-@app.command()
 def erase(
     name: Name,
     cluster: p.ClusterPath,
@@ -297,7 +287,6 @@ def erase(
             say(note)
 
 
-@app.command()
 def reopen(
     name: Name,
     cluster: p.ClusterPath,
@@ -310,7 +299,6 @@ def reopen(
     _announce(name, changed, as_json)
 
 
-@app.command()
 def delete(
     name: Name,
     cluster: p.ClusterPath,
@@ -325,7 +313,6 @@ def delete(
     answer(f"dataset {name}: deleted")
 
 
-@app.command()
 def keep_files(
     cluster: p.ClusterPath, undo: Annotated[bool, Option("--undo", help="Let them move again.")] = False
 ) -> None:

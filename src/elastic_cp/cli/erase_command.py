@@ -2,10 +2,9 @@
 
 from typing import Annotated
 
-from typer import Argument, Exit, Option
-
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Argument, Exit, Option
 from elastic_cp.cli.output import BAD_INPUT, FAILED, answer, answer_json, say
 from elastic_cp.errors import ElasticError, InputError, Stalled
 

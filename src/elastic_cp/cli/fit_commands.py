@@ -4,10 +4,9 @@ import contextlib
 from pathlib import Path
 from typing import Annotated
 
-from typer import Exit, Option
-
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Exit, Option
 from elastic_cp.cli.clusters import Memory
 from elastic_cp.cli.job_display import advising, announce, showing_stalls, watching
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
@@ -21,7 +20,6 @@ _DEMO_STATIONS = 120
 _DEMO_RANK = 12
 
 
-@p.with_flags
 def fit(
     inputs: p.Inputs,
     out: p.Out,
@@ -64,7 +62,6 @@ def fit(
         raise Exit(NOT_CONVERGED)
 
 
-@p.with_flags
 def submit(
     inputs: p.Inputs,
     cluster: p.ClusterPath,

@@ -3,11 +3,9 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import typer
-from typer import Argument, Option
-
 import elastic_cp
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Argument, Exit, Option
 from elastic_cp.cli.job_display import (
     announce,
     change_line,
@@ -186,7 +184,7 @@ def wait(
     else:
         answer(change_line(final.dataset, final.changed) if final.change else status_line(final))
     if not (result.converged if out else final.state == "converged"):
-        raise typer.Exit(NOT_CONVERGED)
+        raise Exit(NOT_CONVERGED)
 
 
 def logs(job: p.JobId, cluster: p.ClusterPath, as_json: p.Json = False) -> None:

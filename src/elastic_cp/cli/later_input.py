@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from typer import Option
+from elastic_cp.cli.arguments import Option
 
 Since = Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The first date to read.")]
 Until = Annotated[str | None, Option(metavar="YYYY-MM-DD", help="The last date to read.")]

@@ -1,16 +1,12 @@
 """Arguments and options that several commands share."""
 
-import dataclasses
 import functools
-import inspect
 import re
 import typing
-from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Literal
 
-from typer import Argument, Option
-
+from elastic_cp.cli.arguments import Argument, Flags, Option
 from elastic_cp.client.input_names import CLUSTER_VARIABLE
 from elastic_cp.client.options import Options
 from elastic_cp.errors import InputError
@@ -54,13 +50,12 @@ StallTimeout = Annotated[
     float, Option(min=0, metavar="SECONDS", help="Give up, with exit status 4, on a stall this long.")
 ]
 
-_input = functools.partial(Option, rich_help_panel="Input")
-_model = functools.partial(Option, rich_help_panel="Model")
-_tuning = functools.partial(Option, rich_help_panel="Tuning (chosen and adapted unless given)")
+_input = functools.partial(Option, section="Input")
+_model = functools.partial(Option, section="Model")
+_tuning = functools.partial(Option, section="Tuning (chosen and adapted unless given)")
 
 
-@dataclasses.dataclass(frozen=True)
-class ReadingFlags:
+class ReadingFlags(Flags):
     modes: Annotated[
         str | None,
         _input(
@@ -179,7 +174,7 @@ class ReadingFlags:
 
     def options(self) -> Options:
         # A switch that is not given is not turned off: a warm start may have it from the earlier result.
-        values = {name: value for name, value in dataclasses.asdict(self).items() if value is not False}
+        values = {name: value for name, value in vars(self).items() if value is not False}
         for name in ("modes", "missing", "columns", "as_text", "key", "closed", "public", "fix"):
             if values.get(name) is not None:
                 values[name] = values[name].split(",")
@@ -193,25 +188,21 @@ class ReadingFlags:
         return typing.cast(Options, values)
 
 
-@dataclasses.dataclass(frozen=True)
-class _PeriodFlags:
+class _PeriodFlags(Flags):
     since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
     until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
 
 
-@dataclasses.dataclass(frozen=True)
 class _PublicFlags(ReadingFlags):
     public: Annotated[
         str | None, Option(metavar="MODES", help="Further modes whose labels may be shown to others.")
     ] = None
 
 
-@dataclasses.dataclass(frozen=True)
 class InputFlags(_PeriodFlags, _PublicFlags):
     pass
 
 
-@dataclasses.dataclass(frozen=True)
 class RefreshFlags(_PublicFlags):
     """Those of a fit, but for its period."""
 
@@ -250,7 +241,6 @@ class RefreshFlags(_PublicFlags):
     owners: Annotated[int | None, _tuning(help="Nodes that share the rows that all workers use.")] = None
 
 
-@dataclasses.dataclass(frozen=True)
 class FitFlags(_PeriodFlags, RefreshFlags):
     pass
 
@@ -273,21 +263,3 @@ def _sizes(name: str, text: str) -> list[int]:
     if not re.fullmatch(r"\d{1,19}([x×,]\d{1,19})*", text):
         raise InputError(f"--{name} takes one number for each mode, as in 64x8x1x1, not {text!r}")
     return [int(number) for number in re.split("[x×,]", text)]
-
-
-def with_flags(command: Callable[..., None]) -> Callable[..., None]:
-    """Shows Typer the fields of the command's `flags` parameter as options of their own."""
-    signature = inspect.signature(command)
-    kind = signature.parameters["flags"].annotation
-    fields = inspect.signature(kind).parameters
-
-    @functools.wraps(command)
-    def spread(**values: Any) -> None:
-        flags = kind(**{name: values.pop(name) for name in fields})
-        command(flags=flags, **values)
-
-    own = [parameter for name, parameter in signature.parameters.items() if name != "flags"]
-    parameters = [*own, *fields.values()]
-    spread.__signature__ = signature.replace(parameters=parameters)  # type: ignore[attr-defined]
-    spread.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
-    return spread

@@ -2,10 +2,9 @@
 
 from typing import TYPE_CHECKING, Annotated
 
-from typer import Exit, Option
-
 from elastic_cp.cli import datasets as d
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Exit, Option
 from elastic_cp.cli.job_display import announce, change_line, showing_stalls, watching
 from elastic_cp.cli.output import NOT_CONVERGED, answer, say
 from elastic_cp.client.status import Status
@@ -15,7 +14,6 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.result import Result
 
 
-@p.with_flags
 def refresh(
     dataset: d.Name,
     inputs: p.Inputs,

@@ -6,11 +6,10 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
-from typer import Option
-
 import elastic_cp
 from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
+from elastic_cp.cli.arguments import Option
 from elastic_cp.cli.job_display import announce, showing_stalls, status_line
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
 from elastic_cp.client.input_names import dataset_in
