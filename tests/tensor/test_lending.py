@@ -47,7 +47,7 @@ def parcel_in(arena, byte):
 @pytest.mark.parametrize("expected_rows", [0, 9000, 10**9])
 @pytest.mark.parametrize("size", [1, 40_000, 10**8])
 def test_chunks_are_the_same_wherever_they_grow(expected_rows, size):
-    rng, arena = np.random.default_rng(0), Arena(size)
+    rng, arena = np.random.default_rng(0), Arena(size, 5)
     batches = [
         Placed(batch_of(*rng.integers(0, 10**6, (2, n)), values=np.ones(n))) for n in (1, 5000, 30, 4000)
     ]
@@ -61,14 +61,14 @@ def test_chunks_are_the_same_wherever_they_grow(expected_rows, size):
 
 
 def test_another_process_copies_a_chunk():
-    loan = (arena := Arena(4096)).lend(parcel_in(arena, 7).chunk)
+    loan = (arena := Arena(4096, 1)).lend(parcel_in(arena, 7).chunk)
     code = f"from elastic_cp.tensor.scatter.arenas import Loan; print(Loan{astuple(loan)}.copy().sum())"
     assert subprocess.check_output([sys.executable, "-c", code]) == b"700\n"
 
 
 def test_a_later_arena_with_the_same_descriptor_is_not_read():
-    loan = (arena := Arena(4096)).lend(parcel_in(arena, 7).chunk)
-    later = (arena := Arena(4096)).lend(parcel_in(arena, 8).chunk)
+    loan = (arena := Arena(4096, 1)).lend(parcel_in(arena, 7).chunk)
+    later = (arena := Arena(4096, 1)).lend(parcel_in(arena, 8).chunk)
     with pytest.raises(FileNotFoundError):
         replace(loan, descriptor=later.descriptor).copy()
 
@@ -77,7 +77,7 @@ def test_a_later_arena_with_the_same_descriptor_is_not_read():
 def test_an_arena_serves_again_only_if_its_chunks_were_copied(is_seen):
     async def send_three():
         for byte in range(3):
-            arenas.append(arena := lender.arena(ROWS, 4096))
+            arenas.append(arena := lender.arena(ROWS, 4096, 1))
             await lender.send(blocks, [parcel_in(arena, byte)], arena)
 
     lender, blocks, arenas = shared_chunks.Lender(), Blocks(os.getpid() if is_seen else 0), []
@@ -88,17 +88,17 @@ def test_an_arena_serves_again_only_if_its_chunks_were_copied(is_seen):
 
 def test_an_arena_whose_sending_was_cancelled_is_not_written_again():
     async def cancel():
-        arena = (lender := shared_chunks.Lender()).arena(ROWS, 4096)
+        arena = (lender := shared_chunks.Lender()).arena(ROWS, 4096, 1)
         sending = asyncio.create_task(lender.send(Blocks(os.getpid()), [parcel_in(arena, 1)], arena))
         await asyncio.sleep(0)
         sending.cancel()
         await asyncio.wait([sending])
-        assert lender.arena(ROWS, 4096) is not arena
+        assert lender.arena(ROWS, 4096, 1) is not arena
 
     asyncio.run(cancel())
 
 
 def test_an_arena_counts_as_the_nodes_memory():
-    arena, before = Arena(size := 64 << 20), resident_bytes()
+    arena, before = Arena(2 * (size := 64 << 20), 1), resident_bytes()
     arena.take(size)[:] = 1
     assert resident_bytes() - before > size / 2

@@ -8,9 +8,11 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import xxhash
 from msgspec.structs import replace
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
@@ -41,6 +43,9 @@ from elastic_cp.tensor.source import Batch, InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import sums
 from elastic_cp.tensor.stored.file_reader import NO_ROWS
 from elastic_cp.tensor.stored.window import Question
+
+_HASHED_BYTES = 1 << 19
+"""So much stays in the cache between its reading and its hashing."""
 
 
 class Reader(WatchedReads):
@@ -84,8 +89,11 @@ class Reader(WatchedReads):
     async def hash_files(self, request: HashFiles) -> list[str]:
         def digest_of(source: Source, on_step: OnStep) -> str:
             digest = xxhash.xxh3_128()
-            for block in self._stored_bytes(source, on_step):
-                digest.update(block)
+            room = memoryview(bytearray(BLOCK_BYTES if objects.is_url(source.name) else _HASHED_BYTES))
+            with self._stored(source, on_step) as stream:
+                while count := stream.readinto(room):
+                    digest.update(room[:count])
+                    on_step(source.name)
             return digest.hexdigest()
 
         self.refuse_if_hung(request.sources)
@@ -97,7 +105,12 @@ class Reader(WatchedReads):
 
     async def lend(self, source: Source, notes: Notes) -> Lent:
         def content(on_step: OnStep) -> Lent:
-            data = stored_format.as_array(b"".join(self._stored_bytes(notes.stamped(source), on_step)))
+            blocks = []
+            with self._stored(notes.stamped(source), on_step) as stream:
+                while block := stream.read(BLOCK_BYTES):
+                    blocks.append(block)
+                    on_step(source.name)
+            data = stored_format.as_array(b"".join(blocks))
             return Lent(data, stored_format.checksum(data), notes.stamps[source.name])
 
         self.refuse_if_hung([source])
@@ -191,7 +204,12 @@ class Reader(WatchedReads):
         return self._cancelled.setdefault(listed.name, (await self._store.load(listed, Cancelled)).rows())
 
     def batches(
-        self, source: Source, piece: int, schema: Schema, options: InputOptions, loss: str
+        self,
+        source: Source,
+        piece: int,
+        schema: Schema,
+        options: InputOptions,
+        loss: str,
     ) -> Iterator[Batch]:
         """Blocks on the disk: call it within `watched`."""
         if source.tiles and source.holding:
@@ -203,6 +221,12 @@ class Reader(WatchedReads):
             return
         with self._opened(source) as file:
             yield from batch_reader.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
+
+    def ask_ahead(self, order: ReadOrder, schema: Schema, options: InputOptions) -> None:
+        """Blocks on the disk."""
+        if not order.source.upload:
+            with contextlib.suppress(InputError, Refused), self._opened(order.source) as file:
+                batch_reader.ask_ahead(file, order.piece, schema, options)
 
     def placed(
         self,
@@ -224,12 +248,11 @@ class Reader(WatchedReads):
         own = self._joined(run)
         return batch_reader.read_joined(own, schema, options, loss_named(loss).first_bad) if own else None
 
-    def _stored_bytes(self, source: Source, on_step: OnStep) -> Iterator[bytes]:
+    @contextlib.contextmanager
+    def _stored(self, source: Source, on_step: OnStep) -> Iterator[pa.NativeFile]:
         on_step(source.name)
         with self._opened(source) as file, files.unchanged(file), open_stored(file.path) as stream:
-            while block := stream.read(BLOCK_BYTES):
-                yield block
-                on_step(source.name)
+            yield stream
 
     def _joined(self, run: Sequence[Source]) -> list[InputFile]:
         """A run's files on this machine. None of them if they should be opened one by one."""

@@ -27,7 +27,7 @@ class Lender:
         self._spare: list[tuple[Arena, asyncio.TimerHandle]] = []
         self._is_possible = True
 
-    def arena(self, rows: int, size: int) -> Arena | None:
+    def arena(self, rows: int, size: int, blocks: int) -> Arena | None:
         if rows < FEWEST_LENT_ROWS or not self._is_possible:
             return None
         if self._spare:
@@ -35,7 +35,7 @@ class Lender:
             expiry.cancel()
             return arena
         try:
-            return Arena(size)
+            return Arena(size, blocks)
         except OSError as error:
             self._give_up(error)
             return None

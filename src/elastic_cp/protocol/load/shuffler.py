@@ -4,6 +4,9 @@ A node has one for the rows and one for the keys, which go first if they cannot 
 """
 
 import asyncio
+import contextlib
+import itertools
+from collections import deque
 from collections.abc import Iterator, Sequence
 from functools import partial
 
@@ -35,6 +38,8 @@ from elastic_cp.tensor.source import Batch
 
 SPLIT_ROWS = 6_000_000
 """A whole bundle makes one message for each peer if there is room. Each costs as much as 10,000 rows."""
+FEWEST_SHARED_ROWS, SHARED_SPLITS = 1_500_000, 8
+"""A byte of fresh shared memory costs a nanosecond, so a short load fills the same memory several times."""
 ROOM_A_ROW, USUAL_ROW_BYTES = 32, 16
 """A split's chunks may take the first for each of `split_rows`. The second is assumed until one is made."""
 ABSORB_BYTES = 2 << 20
@@ -53,6 +58,8 @@ class Shuffler:
         self._prepared: tuple[m.Prepare, Post[m.Parcel]] | None = None
         self._has_plan = session.scope.signal()
         self._lender = Lender()
+        self._unasked = deque[m.ReadOrder]()
+        """Those that the disk has not been told of."""
         self._row_bytes: float = USUAL_ROW_BYTES
         self._building = asyncio.Lock()
         """Work waits here and not in threads, since each thread keeps memory of its own."""
@@ -112,13 +119,14 @@ class Shuffler:
             if plan.compares:
                 yield from notes.digested(source, lambda: self._reader.batches(source, order.piece, *how))
             else:
-                yield from self._reader.batches(source, order.piece, *how)
+                yield from self._asking_ahead(order, self._reader.batches(source, order.piece, *how))
 
         def read_joined(run: Sequence[m.ReadOrder]) -> Joined | None:
             if plan.compares:
                 return None
             return self._reader.joined_batch([notes.stamped(order.source) for order in run], *how)
 
+        self._unasked.extend(request.orders)
         superseded = await self._superseded(plan, request.orders)
         bundle = Bundle(request.orders, read, read_joined, superseded, sends_keys=form.has_keys)
         paths = {order.number: order.source.name for order in request.orders}
@@ -155,7 +163,8 @@ class Shuffler:
             async with self._fetching if is_remote else self._reading:
                 rows, arena = min(SPLIT_ROWS, 1 + int(room / self._row_bytes)), None
                 if not (plan.squeeze or keeps):
-                    arena = self._lender.arena(min(rows, bundle.rows_left), 2 * room)
+                    rows = min(rows, max(FEWEST_SHARED_ROWS, form.rows // form.grid.blocks // SHARED_SPLITS))
+                    arena = self._lender.arena(min(rows, bundle.rows_left), 4 * room, form.grid.blocks)
                 with span("read"):
                     work = partial(split_next, rows, arena)
                     made = await self._reader.watched("the input", work, plan.read_patience_s)
@@ -190,6 +199,15 @@ class Shuffler:
         if not settled:
             raise Refused("stale", "loading has ended")
         return Superseded.union(settled)
+
+    def _asking_ahead(self, order: m.ReadOrder, batches: Iterator[Batch]) -> Iterator[Batch]:
+        """Once a piece has its first rows, the disk begins on the next, which may be another bundle's."""
+        with contextlib.suppress(ValueError):
+            self._unasked.remove(order)
+        yield from itertools.islice(batches, 1)
+        with contextlib.suppress(IndexError):
+            self._reader.ask_ahead(self._unasked.popleft(), self.plan.form.schema, self.plan.options)
+        yield from batches
 
     async def _superseded(self, plan: m.Prepare, orders: Sequence[m.ReadOrder]) -> Superseded:
         request = m.GetSuperseded(plan.epoch, tuple(order.number for order in orders))

@@ -20,7 +20,7 @@ from elastic_cp.tensor.labelling import users
 from elastic_cp.tensor.labelling.dictionary import Dictionary, Offer
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Sharding
-from elastic_cp.tensor.layout.needs import LANE_BYTES, SHARE_FOR_LANES, Extent
+from elastic_cp.tensor.layout.needs import LANE_BYTES, SHARE_FOR_LANES, WHOLE_LANES, Extent
 from elastic_cp.tensor.scatter.chunks import Chunk
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.sums.tables import Sums
@@ -69,9 +69,18 @@ class BlockBuilder:
             room = SHARE_FOR_LANES * self._pool.budget
             most_rows = int(min(room / TILING_ROW_BYTES, 1 << 62))
             while chunks:
-                if self._lanes.held_bytes >= min(LANE_BYTES, room) or self._lanes.longest >= most_rows:
+                if (
+                    self._lanes.held_bytes >= min(self._lane_bytes(), room)
+                    or self._lanes.longest >= most_rows
+                ):
                     self._tiles.add(self._lanes)
                 chunks = chunks[self._lanes.add(chunks, most_rows) :]
+
+    def _lane_bytes(self) -> float:
+        whole = WHOLE_LANES * LANE_BYTES
+        return (
+            whole if self._lanes.bytes_for(self._form.rows / self._form.grid.blocks) < whole else LANE_BYTES
+        )
 
     def sort(self) -> Extent:
         """Ends the adding, and does most of the work. The layers are the labels that the block has seen."""

@@ -9,14 +9,15 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
+from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import small_files
 from elastic_cp.tensor.input.columns import date_column, doubts, samples
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema, dates_among
 from elastic_cp.tensor.input.columns.rows import FirstBad, batches
-from elastic_cp.tensor.input.files import full_hash, refuse_twins, suspected_twins, unchanged
-from elastic_cp.tensor.input.formats import open_table
+from elastic_cp.tensor.input.files import SMALL_BYTES, full_hash, refuse_twins, suspected_twins, unchanged
+from elastic_cp.tensor.input.formats import PARQUET, open_table, table_suffix
 from elastic_cp.tensor.input.formats.partitioned import PartitionedTable
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.source import Batch, Evidence, InputFile, InputOptions, Mode, Schema, header_digest
@@ -25,6 +26,7 @@ __all__ = [
     "FirstBad",
     "Joined",
     "Piece",
+    "ask_ahead",
     "merge_schemas",
     "pieces_of",
     "read_joined",
@@ -132,6 +134,22 @@ def read_piece(
         table = _with_partitions(open_table(file.path, options), file)
         if table.rows:
             yield from batches(table, piece, schema, options, first_bad, also)
+
+
+def ask_ahead(file: InputFile, piece: int, schema: Schema, options: InputOptions) -> None:
+    """Has the disk begin on a piece of Parquet that is read soon. Any error is left for that reading."""
+    if (
+        table_suffix(file.path) in ("", *PARQUET)
+        and file.size > SMALL_BYTES
+        and not objects.is_url(file.path)
+    ):
+        used = {
+            name.lower() for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources
+        }
+        used.add((schema.value or "").lower())
+        with suppress(InputError, OSError):
+            table = open_table(file.path, options)
+            table.ask_ahead(piece, [name for name in table.types if name.lower() in used])
 
 
 def read_joined(

@@ -4,6 +4,7 @@ Two spellings of one label may be read on different machines, or in different ad
 signs, and `pairs.py` searches the labels only if all signs together allow a pair.
 """
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -33,8 +34,10 @@ def of_key(column: Mode) -> str:
     return _OF_KEY + column.source.lower()
 
 
-def signs_in(name: str, column: pa.Array, *, is_bare: bool = False) -> frozenset[Numerals]:
-    """Of text, coded or not."""
+def signs_in(
+    name: str, column: pa.Array, *, is_bare: bool = False, kinds: np.ndarray | None = None
+) -> frozenset[Numerals]:
+    """Of text, coded or not. `kinds` are its `byte_kinds`, if those are known."""
     words = words_of(column)
     idle = not is_bare and (
         any(label[-1] == "0" for label in fractions_in(words))
@@ -46,7 +49,7 @@ def signs_in(name: str, column: pa.Array, *, is_bare: bool = False) -> frozenset
         near = near.filter(pc.ascii_is_decimal(near))
         are_apart = len(pc.unique(pc.ascii_ltrim(near, "0"))) < len(near)
     numbers = [Numerals(name, shortest, longest, idle, are_apart)] if shortest or idle else []
-    return frozenset([*numbers, *(Numerals(name, style=style) for style in styles_in(words))])
+    return frozenset([*numbers, *(Numerals(name, style=style) for style in styles_in(words, kinds))])
 
 
 def refuse_by_signs(seen: Seen) -> None:

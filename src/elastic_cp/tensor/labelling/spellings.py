@@ -19,6 +19,7 @@ TWO_SPELLINGS = "may be the same ids; write them alike, or say --exact-labels to
 _WITH_FRACTION = r"^-?[0-9]+\.[0-9]*[1-9]0*$"
 _WITH_ZEROS = r"^(-?[0-9]+)\.0+$"
 _ODD_ZERO = r"^(0[eE]-([7-9]|[1-7][0-9])|-0\.0{1,6})$"
+_SETS_OF_KINDS = 512
 _LONGEST_ODD_ZERO = len("-0.000000")
 COMMA_AND_ZEROS = r"^(-?[0-9]+),(?:00?|00000*)$|^(-?[0-9]{4,}),000$"
 """A whole number with a decimal comma, or a pair such as a map's cell. `1,000` is a thousand."""
@@ -29,9 +30,14 @@ def is_bare(column: pa.Array) -> bool:
 
     It then has one spelling already.
     """
-    text, found = text_bytes(words_of(column)), np.zeros(1, np.bool_)
-    call("columns_find_marks", text, len(text), found)
-    return not found[0]
+    return _scan(words_of(column), None, stops_at_marks=True)
+
+
+def kinds_if_bare(texts: pa.Array) -> np.ndarray | None:
+    """`is_bare` and `byte_kinds` in one pass."""
+    return (
+        lengths if _scan(texts, lengths := np.zeros(_SETS_OF_KINDS, np.uint64), stops_at_marks=True) else None
+    )
 
 
 def length_range(texts: pa.Array) -> tuple[int, int]:
@@ -113,7 +119,8 @@ def without_idle_zeros(column: pa.Array) -> pa.Array:
 
 def without_odd_zeros(column: pa.Array) -> pa.Array:
     """A decimal type writes its zero as `0E-10`, and floating point has a `-0.0`."""
-    if not holds_byte(words := words_of(column), b"-") or length_range(words)[0] > _LONGEST_ODD_ZERO:
+    words = words_of(column)
+    if not len(words) or length_range(words)[0] > _LONGEST_ODD_ZERO or not holds_byte(words, b"-"):
         return column
     if not pc.match_substring_regex(words, _ODD_ZERO).true_count:
         return column
@@ -180,11 +187,18 @@ def numeral_lengths(texts: pa.Array) -> tuple[int, int]:
 
 def byte_kinds(texts: pa.Array) -> np.ndarray:
     """For each set of the kinds of byte in `styles.py`, a bit for each length that its texts have."""
-    lengths = np.zeros(512, np.uint64)
-    if len(text := text_bytes(texts)):
-        offsets = _offsets(texts)
-        call("styles_find_kinds", offsets, address(text) - int(offsets[0]), len(texts), lengths)
+    _scan(texts, lengths := np.zeros(_SETS_OF_KINDS, np.uint64), stops_at_marks=False)
     return lengths
+
+
+def _scan(texts: pa.Array, lengths: np.ndarray | None, *, stops_at_marks: bool) -> bool:
+    """Whether it came to their end."""
+    stops = np.array([stops_at_marks])
+    if not len(text := text_bytes(texts)):
+        return True
+    offsets = _offsets(texts)
+    call("styles_scan", offsets, address(text) - int(offsets[0]), len(texts), lengths, stops)
+    return not stops[0]
 
 
 def among(texts: pa.Array, words: Sequence[str]) -> np.ndarray:

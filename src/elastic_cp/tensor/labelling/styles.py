@@ -8,7 +8,7 @@ from collections.abc import Collection
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.tensor.labelling.spellings import byte_kinds, length_range
+from elastic_cp.tensor.labelling.spellings import byte_kinds, length_range, text_bytes
 
 HEXADECIMAL = r"^(0x|\\x)?([-{}:0-9a-f]{8,}|[-{}:0-9A-F]{8,})$"
 NUMBER = r"^-?[0-9]+([.,][0-9]+)?$"
@@ -42,8 +42,8 @@ FULL_CLOCK, SHORT_CLOCK = (_Kind.CLOCK | len(own) << _LENGTH_SHIFT for own in ("
 _CASES, _MARKS = _Kind.LOWER | _Kind.UPPER, _Kind.DASH | _Kind.WRAPPING
 
 
-def styles_in(words: pa.Array) -> set[int]:
-    styles, lengths_by_kinds = _of_truths(words), byte_kinds(words)
+def styles_in(words: pa.Array, known_kinds: np.ndarray | None = None) -> set[int]:
+    styles, lengths_by_kinds = _of_truths(words), byte_kinds(words) if known_kinds is None else known_kinds
     for kinds in np.flatnonzero(lengths_by_kinds).tolist():
         lengths = int(lengths_by_kinds[kinds])
         if kinds & _CASES and kinds & (_CASES | _MARKS | _Kind.CLOCK) == kinds:
@@ -99,7 +99,8 @@ def quarters_in_conflict(styles: Collection[int]) -> tuple[tuple[int, int], ...]
 
 
 def _of_truths(words: pa.Array) -> set[int]:
-    if not len(words) or length_range(words)[1] > len("unknown"):
+    longest = len("unknown")
+    if not len(words) or len(text_bytes(words)) > longest * len(words) or length_range(words)[1] > longest:
         return set()
     if not {"true", "false"} & {word.lower() for word in words[:100].unique().to_pylist()}:
         return set()

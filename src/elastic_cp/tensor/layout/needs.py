@@ -22,6 +22,8 @@ ROWS_IN_FLIGHT = 4_000_000
 LEAST_SPLIT_ROWS = 500_000
 LANE_BYTES = 128 << 20
 """A block makes tiles of its lanes when they hold this much."""
+WHOLE_LANES = 2.5
+"""They may hold so many times as much if all rows will fit. Each bucket then has only one tile."""
 SHARE_FOR_LANES = 0.1
 """Or this part of its node's memory."""
 LANE_ROW_BYTES = 15
@@ -111,7 +113,7 @@ def portion_rows(budget: float) -> int:
 
 def lanes_bytes(rows: int, budget: float = math.inf) -> float:
     """With the tiles that are being made of them."""
-    return min(rows * LANE_ROW_BYTES, 2.5 * min(LANE_BYTES, SHARE_FOR_LANES * budget))
+    return min(rows * LANE_ROW_BYTES, WHOLE_LANES * min(LANE_BYTES, SHARE_FOR_LANES * budget))
 
 
 def _spillable_copies(settings: Settings) -> float:

@@ -46,19 +46,26 @@ class Loan(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Arena:
-    """Raises OSError where the system has no such memory."""
+    """Each block has a region of the first half, so that every filling uses the same pages.
 
-    def __init__(self, size: int) -> None:
+    Raises OSError where the system has no such memory.
+    """
+
+    def __init__(self, size: int, blocks: int) -> None:
         if not hasattr(os, "memfd_create"):
             raise OSError("only Linux has files in memory")
-        self._token, self._used = secrets.token_hex(16), 0
+        self._token, self._region_bytes = secrets.token_hex(16), size // 2 // blocks & -CACHE_LINE_BYTES
+        self._used = self._regions_end = blocks * self._region_bytes
         self._descriptor = os.memfd_create(f"chunks-{self._token}")
         weakref.finalize(self, os.close, self._descriptor)
         os.ftruncate(self._descriptor, size)
         self._memory = np.frombuffer(mmap.mmap(self._descriptor, size), np.uint8)
 
+    def region(self, block: int) -> Array:
+        return self._memory[block * self._region_bytes :][: self._region_bytes]
+
     def take(self, size: int) -> Array:
-        """Private memory once the arena is full."""
+        """For a chunk that has outgrown its region. Private memory once the arena is full."""
         if self._used + size > len(self._memory):
             return np.empty(size, np.uint8)
         start, self._used = self._used, self._used + size + -size % CACHE_LINE_BYTES
@@ -73,4 +80,4 @@ class Arena:
         )
 
     def clear(self) -> None:
-        self._used = 0
+        self._used = self._regions_end

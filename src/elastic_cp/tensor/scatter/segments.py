@@ -42,6 +42,9 @@ class GrowingChunks:
         self._buffers: dict[int, Array] = {}
         self._addresses, self._used, self._sizes = np.zeros((3, blocks), np.int64)
         self._expected_rows, self._arena = expected_rows, arena
+        if arena:
+            for block in range(blocks):
+                self._place(block, arena.region(block))
 
     @property
     def held_bytes(self) -> int:
@@ -59,8 +62,15 @@ class GrowingChunks:
             larger = self._arena.take(size) if self._arena else np.empty(size, np.uint8)
             if used:
                 larger[:used] = self._buffers[block][:used]
-            self._buffers[block], self._addresses[block], self._sizes[block] = larger, address(larger), size
+            self._place(block, larger)
         return np.where(room > 0, self._addresses + self._used, 0)
+
+    def _place(self, block: int, buffer: Array) -> None:
+        self._buffers[block], self._addresses[block], self._sizes[block] = (
+            buffer,
+            address(buffer),
+            len(buffer),
+        )
 
     def move_to(self, ends: Array) -> None:
         np.subtract(ends, self._addresses, out=self._used, where=ends != 0)
@@ -68,6 +78,8 @@ class GrowingChunks:
     def finish(self) -> dict[int, Array]:
         chunks = {}
         for block, buffer in sorted(self._buffers.items()):
+            if not self._used[block]:
+                continue
             if buffer.flags.owndata:
                 buffer.resize(self._used[block], refcheck=False)
             chunks[block] = buffer[: self._used[block]]

@@ -75,6 +75,10 @@ class Lanes:
         self.held_bytes = max(size, LEAST_ROW_BYTES * (self.rows - self._forgotten_rows))
         return int(taken)
 
+    def bytes_for(self, rows: float) -> float:
+        """What so many rows would take, to judge by those that it holds."""
+        return rows * self.held_bytes / max(1, self.rows - self._forgotten_rows)
+
     def tile(self, bucket: int) -> Tile | None:
         """Of the bucket's lane, if that has rows."""
         call("tile_make", self._native, bucket, ctypes.byref(made := _MadeTile()))

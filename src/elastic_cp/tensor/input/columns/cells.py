@@ -188,7 +188,8 @@ def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:
         if not used.all():
             codes, words = recoded(codes, np.cumsum(used, dtype=np.int32) - 1), words.filter(as_arrow(used))
         return pa.DictionaryArray.from_arrays(as_arrow(codes), words, safe=False)
-    column = decoded(column)
+    if (column := decoded(column)).type == pa.string() and not hexadecimal:
+        return column
     if pa.types.is_floating(column.type):
         column = integer_labels(column)
     if is_bytes(column.type) or hexadecimal:

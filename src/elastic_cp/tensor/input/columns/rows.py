@@ -39,7 +39,7 @@ from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
 from elastic_cp.tensor.labelling.numerals import OF_DATES, OF_MARKER, OF_THE_VALUE, of_key, signs_in
 from elastic_cp.tensor.labelling.spellings import (
-    is_bare,
+    kinds_if_bare,
     tidied,
     without_idle_zeros,
     without_odd_zeros,
@@ -168,7 +168,8 @@ class _Rows:
         self._known_times: dict[object, np.ndarray] = {}
         self._zoned: dict[str, bool] = {}
         self._midnights: dict[str, bool | None] = {}
-        self._bare: set[str] = set()
+        self._bare: dict[str, tuple[pa.Array, np.ndarray]] = {}
+        """The columns that are bare, each as it was scanned, with its `byte_kinds`."""
         self._markers: set[str] = set()
         """In an add: those for which rows were dropped."""
         self._dated: Mode | None = None
@@ -404,7 +405,9 @@ class _Rows:
             return Seen(numerals=frozenset(Numerals(name, style=style) for style in styles))
         if mode.kind != "text" or mode.time_part or mode.as_hex or self._options.exact_labels:
             return Seen()
-        return Seen(numerals=signs_in(name, self._labels(mode), is_bare=mode.source in self._bare))
+        labels, (scanned, kinds) = self._labels(mode), self._bare.get(mode.source, (None, None))
+        is_bare, kinds = scanned is not None, kinds if labels is scanned else None
+        return Seen(numerals=signs_in(name, labels, is_bare=is_bare, kinds=kinds))
 
     def _signs_of_dates(self, schema: Schema) -> Seen:
         """Whoever asks for a column's hours has said that it holds instants."""
@@ -422,8 +425,8 @@ class _Rows:
                 with self._column(name):
                     cells.require_utf8(column)
                 continue
-            if is_bare(column):
-                self._bare.add(name)
+            if (kinds := kinds_if_bare(words_of(column))) is not None:
+                self._bare[name] = column, kinds
                 continue
             if len(column) > TRIAL_LABELS and is_text(column.type) and not column.null_count:
                 column = coded_if_repeated(column)  # So each check looks at a station once.

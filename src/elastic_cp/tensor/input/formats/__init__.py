@@ -9,9 +9,9 @@ from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.source import InputOptions
 
 DELIMITED = (".csv", ".tsv")
-_PARQUET = (".parquet", ".parq", ".pq")
+PARQUET = (".parquet", ".parq", ".pq")
 _COORDINATES = (".tns", ".sptensor")
-TABLE_SUFFIXES = (*_PARQUET, *DELIMITED, *_COORDINATES)
+TABLE_SUFFIXES = (*PARQUET, *DELIMITED, *_COORDINATES)
 PLAIN_TEXT = (".txt", ".dat")
 _UNREAD_ARCHIVES = (".xz", ".zip", ".lz4", ".7z", ".tar", ".tgz", ".rar")
 _LEAVE_OUT = "If it is not input, name the files that are, as in 'FOLDER/*.parquet' or 'FOLDER/*.csv'"
@@ -58,7 +58,7 @@ def extent(path: str, options: InputOptions, content: bytes | None = None) -> tu
 def _text_in(path: str, content: bytes | None) -> TextFile | None:
     """None for Parquet."""
     suffix, packed = suffix_of(path), path.lower().endswith(_UNREAD_ARCHIVES)
-    if (suffix in _PARQUET and not packed) or (start := first_bytes(path, content)) == PARQUET_MAGIC:
+    if (suffix in PARQUET and not packed) or (start := first_bytes(path, content)) == PARQUET_MAGIC:
         return None
     if packed:
         raise InputError(

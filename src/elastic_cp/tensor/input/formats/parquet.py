@@ -146,6 +146,10 @@ class ParquetTable(Table):
             if start != sum(map(self._rows_in, range(groups.stop))):  # Arrow skips pages of unknown kinds.
                 raise pa.ArrowInvalid(_OTHER_ROWS)
 
+    def ask_ahead(self, piece: int, names: Sequence[str]) -> None:
+        with open_stored(self.path) as stream:
+            ask_ahead(stream, self._described(self._groups(piece), names).values())
+
     def _by_pages(
         self,
         chunks: dict[str, Described],
@@ -156,7 +160,7 @@ class ParquetTable(Table):
         size: int,
     ) -> Iterator[list[pa.Array]]:
         """Arrow takes over at the first rows that are declined."""
-        ask_ahead(stream, (chunk for group in zip(*chunks.values(), strict=True) for chunk in group))
+        ask_ahead(stream, chunks.values())
         for at, group in enumerate(groups):
             done, rows = 0, self._rows_in(group)
             try:

@@ -5,6 +5,7 @@ Arrow then reads those rows or names the damage.
 """
 
 import ctypes
+import itertools
 import json
 import os
 import struct
@@ -32,6 +33,8 @@ _PAGES_AT_ONCE = 1 << 12
 _JOINED_BYTES = 1 << 20
 """So much is decompressed by one call. Each takes the interpreter's lock, and zstd then asks a virtual
 machine's host what the processor can do."""
+_ASKED_BYTES = 1 << 20
+"""Of a longer request, Linux reads only what the disk takes at once."""
 _SKIPPED_FRAME, _SKIPPED_MAGIC = struct.Struct("<II"), 0x184D2A50
 _SPARE_BYTES = 32
 
@@ -90,13 +93,14 @@ def is_simple(column: pq.ColumnSchema, chunk: pq.ColumnChunkMetaData, kind: pa.D
     return is_text(kind) and not width
 
 
-def ask_ahead(stream: pa.NativeFile, chunks: Iterable[pq.ColumnChunkMetaData]) -> None:
-    """Has the system read them while the first are decoded."""
-    for chunk in chunks if sys.platform == "linux" else ():
+def ask_ahead(stream: pa.NativeFile, columns: Iterable[Sequence[pq.ColumnChunkMetaData]]) -> None:
+    """Has the system read their chunks, by row group, while the first are decoded."""
+    for chunk in itertools.chain(*zip(*columns, strict=True)) if sys.platform == "linux" else ():
         with suppress(OSError):
-            os.posix_fadvise(
-                stream.fileno(), _start_of(chunk), chunk.total_compressed_size, os.POSIX_FADV_WILLNEED
-            )
+            start = _start_of(chunk)
+            end = min(start + chunk.total_compressed_size, stream.size())
+            for at in range(max(0, start), end, _ASKED_BYTES):
+                os.posix_fadvise(stream.fileno(), at, min(_ASKED_BYTES, end - at), os.POSIX_FADV_WILLNEED)
 
 
 def _start_of(chunk: pq.ColumnChunkMetaData) -> int:

@@ -59,6 +59,9 @@ class Table(ABC):
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
         """The named columns of one piece. `small` is for callers that want only the first few rows."""
 
+    def ask_ahead(self, piece: int, names: Sequence[str]) -> None:  # noqa: B027
+        """Has the system begin to read them. It does so by itself where they lie together."""
+
     def find(self, name: str) -> str:
         """The file's own spelling of a column's name, which may differ in case."""
         alike = [name] if name in self.types else [own for own in self.types if own.lower() == name.lower()]

@@ -40,16 +40,6 @@ Status columns_length_range(const int32_t *offsets, int64_t count, int32_t *ends
     return OK;
 }
 
-/* Looks for a byte that `spellings.is_bare` rules out. */
-VECTORISED Status columns_find_marks(const int8_t *text, int64_t count, bool *is_found) {
-    uint8_t found = 0;
-    for (int64_t start = 0; start < count && !found; start += LOOKED_AT_ONCE)
-        for (int64_t i = start, end = smaller(start + LOOKED_AT_ONCE, count); i < end; i++)
-            found |= (text[i] <= ' ') | (text[i] == '.') | ((uint8_t)(text[i] - '+') <= ',' - '+');
-    *is_found = found;
-    return OK;
-}
-
 VECTORISED Status columns_hours_of_week(const int64_t *times, int64_t count, uint32_t *restrict hours) {
     for (int64_t start = 0; start < count; start += STRIP) {
         int64_t end = smaller(start + STRIP, count);
