@@ -97,7 +97,9 @@ class Roles:
         shuffler = Shuffler(session, reader, drafts)
         of_keys = Shuffler(session, reader, drafts.of_keys)
 
-        def shuffler_for(request: load.Prepare | load.Shuffle | load.Resend | load.Deliver) -> Shuffler:
+        def shuffler_for(
+            request: load.Prepare | load.Shuffle | load.Resend | load.Deliver | load.CountUndelivered,
+        ) -> Shuffler:
             return of_keys if request.of_keys else shuffler
 
         labeller, cells = Labeller(session, shuffler, drafts), cell_counts.CellTables(session, parts, drafts)
@@ -110,6 +112,7 @@ class Roles:
             Confirm: _acknowledge,
             load.SurveyPiece: shuffler.survey_piece,
             load.Deliver: lambda request: shuffler_for(request).deliver(request),
+            load.CountUndelivered: lambda request: shuffler_for(request).count_undelivered(request),
             load.GetVocabularies: shuffler.get_vocabularies,
             load.LendFile: lambda request: reader.lend(request.source, drafts.notes),
             load.BorrowFile: functools.partial(borrow, session, drafts),

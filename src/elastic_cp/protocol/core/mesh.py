@@ -6,7 +6,7 @@ A node that is lost leaves a gap. The others keep their places, and so their con
 import functools
 import math
 import zlib
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -60,18 +60,19 @@ class Mesh(msgspec.Struct, frozen=True, dict=True):
         row, column = self.place(node)
         return [peer for peer in dict.fromkeys(self.row(row) + self.column(column)) if peer != node]
 
-    def next_hop(self, source: str, destination: str) -> str:
+    def next_hop(self, source: str, destination: str, shunned: Container[str] = ()) -> str:
         """The destination, or a peer of both that passes the message on.
 
-        The way leads along the source's column and then the destination's row. If that corner is a gap it
-        takes the other corner, and if both are, it goes directly.
+        The way leads along the source's column and then the destination's row. If that corner is a gap or
+        is shunned, it takes the other corner, and if both are, it goes directly.
         """
         if destination not in self._indices:
             return destination
         start, end = self.place(source), self.place(destination)
         if start.row == end.row or start.column == end.column:
             return destination
-        return self.at(end.row, start.column) or self.at(start.row, end.column) or destination
+        corners = self.at(end.row, start.column), self.at(start.row, end.column)
+        return next((node for node in corners if node and node not in shunned), destination)
 
 
 def arrange(known: Iterable[Member], present: Collection[Member]) -> Mesh:

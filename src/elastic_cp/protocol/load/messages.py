@@ -97,7 +97,7 @@ class ReadOrder(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Shuffle(Request[int], frozen=True):
-    """Answered with the number of rows, once each has reached its block."""
+    """Answered with the number of rows, once each has reached its block, as have those of earlier answers."""
 
     epoch: Epoch
     bundle: int
@@ -105,6 +105,8 @@ class Shuffle(Request[int], frozen=True):
     blocks: tuple[int, ...] | None
     """Those that lack these rows. None: all that are to be built."""
     of_keys: bool = False
+    reads_ahead: bool = False
+    """It may be answered while rows are on their way. A later one without this must then follow."""
 
 
 class Lent(msgspec.Struct, frozen=True):
@@ -290,6 +292,17 @@ class Deliver(Request[None], frozen=True):
     epoch: Epoch
     parcels: tuple[Parcel, ...]
     of_keys: bool = False
+    name: str = ""
+    """By which its sender asks after it."""
+
+
+class CountUndelivered(Request[int | None], frozen=True):
+    """Asks a relay how many nodes have yet to take their part of a `Deliver`. None: that has not arrived."""
+
+    prompt = True
+    epoch: Epoch
+    name: str
+    of_keys: bool
 
 
 class Offered(msgspec.Struct, frozen=True, array_like=True):

@@ -1,7 +1,6 @@
 """Sends items to any node: directly, or by way of a mesh, so that a node talks only to its row and column."""
 
 import asyncio
-import functools
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Generic, TypeVar
@@ -35,30 +34,36 @@ class Post(Generic[T]):
         wrap: Callable[[tuple[T, ...]], Request[None]],
     ) -> None:
         self._session = session
-        self._next_hop = functools.cache(
-            lambda to: mesh.next_hop(session.host.me.address, to) if mesh else to
-        )
+        self._mesh = mesh
+        self.shunned: set[str] = set()
+        """Relays that have been late."""
         self._destination_of = destination_of
         self._wrap = wrap
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._gathering: dict[str, tuple[list[T], asyncio.Task[None]]] = {}
 
     async def send(self, items: Iterable[T]) -> None:
-        by_hop = grouped(items, lambda item: self._next_hop(self._destination_of(item)))
-        await every(self._call(address, some) for address, some in by_hop.items())
+        await every(self._call(address, some) for address, some in self.by_hop(items).items())
+
+    def by_hop(self, items: Iterable[T]) -> dict[str, list[T]]:
+        def next_hop(item: T) -> str:
+            to = self._destination_of(item)
+            return self._mesh.next_hop(self._session.host.me.address, to, self.shunned) if self._mesh else to
+
+        return grouped(items, next_hop)
 
     def own(self, items: Iterable[T]) -> list[T]:
         return [item for item in items if self._destination_of(item) == self._session.host.me.address]
 
-    async def pass_on(self, items: Iterable[T]) -> None:
-        """Forwards those that are not this node's own.
+    async def pass_on(self, items: Iterable[T], messages: list[asyncio.Task[None]] | None = None) -> None:
+        """Forwards those that are not this node's own. `messages` gets a task for each destination.
 
         What arrives for a node within a moment, or while a message to it is under way, goes together. Only
         last hops wait like this, and they wait for no other hop, so the waits form no cycle.
         """
         onward = grouped(items, self._destination_of)
         onward.pop(self._session.host.me.address, None)
-        messages = []
+        messages = [] if messages is None else messages
         for address, some in onward.items():
             if address not in self._gathering:
                 self._gathering[address] = [], self._session.scope.spawn(self._send_gathered(address))

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load.post import Post
+from elastic_cp.protocol.load.courier import Courier
 from elastic_cp.tensor.scatter.arenas import Arena
 from elastic_cp.tensor.scatter.chunks import Chunk
 
@@ -40,16 +40,16 @@ class Lender:
             self._give_up(error)
             return None
 
-    async def send(self, post: Post[m.Parcel], parcels: list[m.Parcel], arena: Arena | None) -> None:
+    async def send(self, courier: Courier, parcels: list[m.Parcel], arena: Arena | None) -> None:
         if arena is None:
-            return await post.send(parcels)
+            return await courier.send(parcels)
         try:
-            await post.send(_lent(parcel, arena) for parcel in parcels)
+            await courier.send(_lent(parcel, arena) for parcel in parcels)
         except Refused as refusal:
             if refusal.code != "unshared":
                 raise
             self._give_up(refusal)
-            return await post.send(parcels)
+            return await courier.send(parcels)
         arena.clear()
         self._spare.append((arena, asyncio.get_running_loop().call_later(KEPT_FOR_S, self._spare.pop, 0)))
 

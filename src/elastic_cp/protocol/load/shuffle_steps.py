@@ -31,7 +31,7 @@ BUNDLE_ROWS = 4_000_000
 FEWEST_PARCEL_ROWS = 20_000
 """The last bundles shrink, so that all nodes end together, but only to so many rows for each block."""
 BUNDLES_IN_FLIGHT = 2
-"""A node reads one bundle while it sends another."""
+"""A node reads one bundle while it sends another. Between machines it also reads ahead of its sending."""
 ROWS_FOR_A_CONNECTION = 2000
 """Between two nodes. Fewer go by way of the mesh, whose connections are open already."""
 FAILURES_EXPECTED_AFTER = 1
@@ -186,26 +186,45 @@ async def _complete(
         host: asyncio.Semaphore(max(BUNDLES_IN_FLIGHT, most)) for host, most in bundles_at_once(view).items()
     }
 
-    def next_request(queue: deque[Owed]) -> m.Shuffle:
+    assigned: dict[Member, float] = defaultdict(float)
+    ahead: set[Member] = set()
+
+    def may_read_ahead(node: Member, order: m.ReadOrder) -> bool:
+        """Not beyond its share of what others could read, since its link may be what holds it back."""
+        is_its_share = order.source.machines or assigned[node] < total_rows / len(queues_of)
+        return bool(prepare.squeeze and is_its_share and any(queues_of[node]))
+
+    def next_request(node: Member, queue: deque[Owed]) -> m.Shuffle:
         nonlocal unordered
         even_share = max(unordered / (len(queues_of) * BUNDLES_IN_FLIGHT), FEWEST_PARCEL_ROWS * len(placed))
         taken = _take(queue, sizes, min(bundle_rows, even_share))
-        unordered -= sum(sizes[each.piece] for each in taken)
+        unordered -= (size := sum(sizes[each.piece] for each in taken))
+        assigned[node] += size
         orders = tuple(m.ReadOrder(*pieces[each.piece], each.piece, each.start) for each in taken)
         wanting = taken[0].blocks if len(taken[0].blocks) < len(placed) else None
-        return m.Shuffle(view.epoch, next(bundles), orders, wanting, form.is_of_keys)
+        return m.Shuffle(
+            view.epoch, next(bundles), orders, wanting, form.is_of_keys, may_read_ahead(node, orders[0])
+        )
 
     async def feed(node: Member) -> None:
         nonlocal read
         async with room[node.host]:
             for queue in queues_of[node]:
                 while queue:
-                    request = await borrowing.at_hand(next_request(queue))
+                    request = await borrowing.at_hand(next_request(node, queue))
                     await resending.after(order.number for order in request.orders if order.start)
                     with under_way.reading(node, request):
                         rows = await view.call(node, request)
                     read += rows
+                    if request.reads_ahead:
+                        ahead.add(node)
                     view.writer.done = min(1.0, read / total_rows)
+            if node in ahead:
+                ahead.remove(node)
+                with under_way.reading(
+                    node, last := m.Shuffle(view.epoch, next(bundles), (), None, form.is_of_keys)
+                ):
+                    await view.call(node, last)
 
     feeding = (feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
     leaving = leave_for_newcomers(

@@ -21,8 +21,8 @@ from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.bundle import Bundle
+from elastic_cp.protocol.load.courier import Courier
 from elastic_cp.protocol.load.drafts import Drafts, Split
-from elastic_cp.protocol.load.post import Post
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shared_chunks import Lender, chunk_of
 from elastic_cp.tensor.blocks.draft import Draft
@@ -46,7 +46,7 @@ ABSORB_BYTES = 2 << 20
 """Chunks wait until there is this much, since each trip to a thread begins with empty caches."""
 MOST_WAITING_ABSORBS = 8
 """Only then do senders wait too. Otherwise each would always wait for the busiest of its peers."""
-MOST_KEPT_SHARE = 0.25
+MOST_KEPT_SHARE, MOST_UNSENT_SHARE = 0.25, 0.05
 """Of a node's memory."""
 
 
@@ -55,9 +55,11 @@ class Shuffler:
         self._session = session
         self._reader = reader
         self._drafts = drafts
-        self._prepared: tuple[m.Prepare, Post[m.Parcel]] | None = None
+        self._prepared: tuple[m.Prepare, Courier] | None = None
         self._has_plan = session.scope.signal()
         self._lender = Lender()
+        self._unsent: dict[asyncio.Task[None], int] = {}
+        """The bytes of the bundles that were answered while they were on their way."""
         self._unasked = deque[m.ReadOrder]()
         """Those that the disk has not been told of."""
         self._row_bytes: float = USUAL_ROW_BYTES
@@ -89,13 +91,7 @@ class Shuffler:
     async def prepare(self, request: m.Prepare) -> list[tuple[Stretch, ...]]:
         pool = self._session.pool_for_loading(request.form.grid, request.form.rows)
         self._drafts.prepare(request, self._session.host.me.address, pool)
-        post = Post[m.Parcel](
-            self._session,
-            None if request.is_direct else request.mesh,
-            lambda parcel: request.destinations[parcel.block],
-            lambda parcels: m.Deliver(request.epoch, parcels, request.of_keys),
-        )
-        self._prepared = request, post
+        self._prepared = request, Courier(self._session, request)
         self._has_plan.notify()
         return [each.stretches for each in self._drafts.kept]
 
@@ -103,11 +99,19 @@ class Shuffler:
         return self._drafts.vocabularies
 
     async def resend(self, request: m.Resend) -> None:
-        _, post = await self._state()
-        await post.send(self._drafts.kept[request.split].parcels(request.blocks))
+        _, courier = await self._state()
+        await courier.send(self._drafts.kept[request.split].parcels(request.blocks))
 
     async def shuffle(self, request: m.Shuffle) -> int:
-        plan, post = await self._state()
+        rows = await self._read_and_send(request) if request.orders else 0
+        for sending in list(self._unsent):
+            if sending.done() or not request.reads_ahead:
+                await self._session.scope.outcome(sending)
+                self._unsent.pop(sending, None)
+        return rows
+
+    async def _read_and_send(self, request: m.Shuffle) -> int:
+        plan, courier = await self._state()
         for order in request.orders:
             await self._check_upload(order.source)
         form, notes, blocks = plan.form, self._drafts.notes, request.blocks or tuple(plan.destinations)
@@ -171,9 +175,14 @@ class Shuffler:
             if keeps and made.stretches:
                 self._drafts.keep(made)
             parcels = made.parcels(blocks)
-            with span("send", bytes=sum(len(each.chunk) for each in parcels if each.chunk is not None)):
-                await self._lender.send(post, parcels, arena)
+            size = sum(len(each.chunk) for each in parcels if each.chunk is not None)
+            sending = self._session.scope.spawn(self._send(courier, parcels, arena, size))
             del parcels, made, arena, work
+            # The chunks of one piece must arrive in order, so only a bundle's last is left on its way.
+            if request.reads_ahead and bundle.is_read and await self._has_room_for(sending, size):
+                self._unsent[sending] = size
+            else:
+                await self._session.scope.outcome(sending)
         # A node that falls behind with its own blocks holds up every sender, so it asks for no more to read.
         for draft in list(self._drafts.by_block.values()):
             while draft.waiting_bytes >= ABSORB_BYTES and not draft.receipts.are_complete():
@@ -181,11 +190,14 @@ class Shuffler:
         return bundle.rows
 
     async def deliver(self, request: m.Deliver) -> None:
-        _, post = await self._state()
-        if len(own := post.own(request.parcels)) == len(request.parcels):
+        _, courier = await self._state()
+        if len(own := courier.own(request.parcels)) == len(request.parcels):
             await self._take(own)
         else:
-            await both(post.pass_on(request.parcels), self._take(own))
+            await both(courier.pass_on(request), self._take(own))
+
+    async def count_undelivered(self, request: m.CountUndelivered) -> int | None:
+        return self._prepared[1].count_undelivered(request.name) if self._prepared else None
 
     async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
         self._lender.let_go()
@@ -199,6 +211,22 @@ class Shuffler:
         if not settled:
             raise Refused("stale", "loading has ended")
         return Superseded.union(settled)
+
+    async def _send(self, courier: Courier, parcels: list[m.Parcel], arena: Arena | None, size: int) -> None:
+        with span("send", bytes=size):
+            await self._lender.send(courier, parcels, arena)
+
+    async def _has_room_for(self, sending: asyncio.Task[None], size: int) -> bool:
+        """Waits until it has, or the chunks have arrived."""
+        while not sending.done():
+            earlier = [each for each in self._unsent if not each.done()]
+            if (
+                size + sum(map(self._unsent.__getitem__, earlier))
+                <= MOST_UNSENT_SHARE * self._session.pool.budget
+            ):
+                return True
+            await asyncio.wait([sending, *earlier], return_when=asyncio.FIRST_COMPLETED)
+        return False
 
     def _asking_ahead(self, order: m.ReadOrder, batches: Iterator[Batch]) -> Iterator[Batch]:
         """Once a piece has its first rows, the disk begins on the next, which may be another bundle's."""
@@ -215,7 +243,7 @@ class Shuffler:
             await every(self._session.peers.insist(at, request) for at in plan.key_holders)
         )
 
-    async def _state(self) -> tuple[m.Prepare, Post[m.Parcel]]:
+    async def _state(self) -> tuple[m.Prepare, Courier]:
         """Bundles and chunks may overtake the plan."""
         await self._has_plan.until(lambda: self._prepared)
         assert self._prepared is not None
