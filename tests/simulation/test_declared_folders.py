@@ -6,10 +6,12 @@ import pytest
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access.machine_removal import forget
+from elastic_cp.protocol.listing import inputs as listing
 from elastic_cp.protocol.nodes.membership import FLAKY_LOSSES, SET_ASIDE_S
 from tests.simulation import inputs, users
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import finished, followers, play, scenario, stalled
+from tests.simulation.test_loading import requests
 from tests.simulation.world import World
 
 
@@ -43,6 +45,25 @@ async def story(world):
 @pytest.mark.parametrize("seed", range(12))
 def test_a_job_reads_all_of_its_input_and_fails_for_no_lost_mount(seed):
     World(seed, 2 + seed % 4, 1 + seed % 3 // 2).run(story)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_so_it_does_where_machines_share_the_listing_out(monkeypatch, seed):
+    monkeypatch.setattr(listing, "FEWEST_SHARING_MACHINES", 2)
+    World(seed, 3 + seed).run(story)
+
+
+@pytest.mark.parametrize("is_unmounted", [False, True])
+def test_many_machines_open_each_file_of_a_shared_folder_once(is_unmounted):
+    async def story(world):
+        world.declare()
+        await finished(world, await users.submit(world, exchanges=2, grid=(4, 1, 1)))
+        world.unmounted += [followers(world)[0].machine] * is_unmounted
+        listings = requests(world, "ListInputs")
+        await finished(world, await users.submit(world, exchanges=2, grid=(4, 1, 1)))
+        assert any(each.request.most_files is None for each in listings) == is_unmounted
+
+    play(story, World(0, 10))
 
 
 @scenario(machines=5)

@@ -352,6 +352,7 @@ class View:
         self.usable = cluster.members.usable()
         self.live_machines = {node.machine for node in cluster.members.alive()}
         self.share, self.members, self.workers = share, share.members, share.workers
+        self._places: tuple[list[Member] | None, dict[str, list[int]]] = None, {}
         self.down = Downward(cluster.forwarder, tree.grow(cluster.members.known(), self.members))
         self.unburdened = placement.unburdened(self.workers, cluster.host.me)
         """The workers that get new blocks, ranges and shards, and that pass rows on."""
@@ -533,6 +534,14 @@ class View:
     async def going_through(self, items: Sized, work: Callable[[], T]) -> T:
         """Does work that grows with the `items`: for many on a thread, since the loop renews the lease."""
         return await self.cluster.host.threads.quick(work) if len(items) > FEW_ITEMS else work()
+
+    def on_machines(self, machines: Iterable[str]) -> list[Member]:
+        """In the order of `members`."""
+        if self._places[0] is not self.members:
+            self._places = self.members, defaultdict(list)
+            for at, node in enumerate(self.members):
+                self._places[1][node.machine].append(at)
+        return [self.members[at] for at in sorted(at for name in machines for at in self._places[1][name])]
 
     async def call(self, member: Member, request: Request[T]) -> T:
         return await self.down.insist(member.address, request)

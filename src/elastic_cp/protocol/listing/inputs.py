@@ -18,12 +18,13 @@ from elastic_cp.protocol.listing import hung_reads, manifests
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.memory import Memory, is_in_data_folders, recall
 from elastic_cp.protocol.listing.readers import assigned, note_blind, readers
-from elastic_cp.protocol.listing.shares import list_in_shares
+from elastic_cp.protocol.listing.shares import OUTSIDER_TIMEOUT_S, list_in_shares
 from elastic_cp.protocol.listing.union import Found
-from elastic_cp.tensor.input import batch_reader, files, search
+from elastic_cp.tensor.input import access, batch_reader, files, search
 from elastic_cp.tensor.source import InputFile, Schema
 
-OUTSIDER_TIMEOUT_S = 30.0
+FEWEST_SHARING_MACHINES = 9
+"""With fewer, each opens all the files of a shared folder, which takes one call less."""
 
 
 async def fixed_inputs(view: View) -> Inputs:
@@ -107,8 +108,11 @@ async def describe(view: View, sources: Sequence[Source]) -> list[tuple[InputFil
 async def _list(view: View) -> tuple[list[Source], set[search.Manifest]]:
     known = [presence.member for presence in view.cluster.members.nodes.values()]
     one_disk = placement.share_a_host(known) and len(view.workers) == len(known) and not view.hung
-    if one_disk or all(map(objects.is_url, view.spec.inputs)):
-        listed, claimed = await list_in_shares(view)
+    is_one_place = one_disk or all(map(objects.is_url, view.spec.inputs))
+    if is_one_place or await _is_widely_shared(view):
+        working, prompt = {node.machine for node in view.workers}, set(view.cluster.members.prompt())
+        others = [node for node in _listers(view) if node.machine not in working and node in prompt]
+        listed, claimed = await list_in_shares(view, () if is_one_place else others)
         if listed and await _are_folders_in_order(view):
             return list(map(Source, listed)), claimed
     found = await _find(view, m.ListInputs(view.spec.inputs))
@@ -129,6 +133,23 @@ async def _list(view: View) -> tuple[list[Source], set[search.Manifest]]:
         text = f"{said} ; other machines read instead of {some(sorted(passed_over))}"
         await view.writer.write(lambda record: view.writer.noted(record, text, failure=True))
     return sources, found.manifests
+
+
+async def _is_widely_shared(view: View) -> bool:
+    """Whether many machines would open the same files, by what is declared of the folders."""
+    if view.hung or len({node.machine for node in view.workers}) < FEWEST_SHARING_MACHINES:
+        return False
+    declared = view.cluster.host.declared.changed_by((await recall(view)).record.changes).folders
+
+    def is_shared(pattern: str) -> bool:
+        near = [
+            own
+            for own in declared
+            if access.is_within(pattern, own.path) or search.may_lead_into(pattern, own.path)
+        ]
+        return bool(near) and not any(own.on or own.is_assumed for own in near)
+
+    return all(map(is_shared, view.spec.inputs))
 
 
 async def _are_folders_in_order(view: View) -> bool:

@@ -36,9 +36,9 @@ def readers(view: View, source: Source) -> Sequence[Member]:
     if source.upload:
         able = _holders_in(view, source.upload.name)
     elif source.machines is not None:
-        able = [node for node in view.members if node.machine in source.machines]
+        able = view.on_machines(source.machines)
     blind, faults = view.blind.machines.get(source.file.path, set()), view.blind.faults
-    able = [node for node in able if node.machine not in blind]
+    able = [node for node in able if node.machine not in blind] if blind else able
     if faults and not source.upload:
         able = [node for node in able if node.machine not in faults] or (able if source.machines else [])
     if (blind or faults) and not (able or source.machines or source.upload):  # Drained machines may see it.

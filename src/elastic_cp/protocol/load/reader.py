@@ -223,8 +223,8 @@ class Reader(WatchedReads):
             yield from batch_reader.read_piece(file, piece, schema, options, loss_named(loss).first_bad)
 
     def ask_ahead(self, order: ReadOrder, schema: Schema, options: InputOptions) -> None:
-        """Blocks on the disk."""
-        if not order.source.upload:
+        """Blocks on the disk. Any error is left for the piece's reading."""
+        if not order.source.upload and batch_reader.is_worth_asking_ahead(order.source.file):
             with contextlib.suppress(InputError, Refused), self._opened(order.source) as file:
                 batch_reader.ask_ahead(file, order.piece, schema, options)
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input import small_files
+from elastic_cp.tensor.input.access import readable
 from elastic_cp.tensor.input.columns import date_column, doubts, samples
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema, dates_among
@@ -27,6 +28,7 @@ __all__ = [
     "Joined",
     "Piece",
     "ask_ahead",
+    "is_worth_asking_ahead",
     "merge_schemas",
     "pieces_of",
     "read_joined",
@@ -136,20 +138,18 @@ def read_piece(
             yield from batches(table, piece, schema, options, first_bad, also)
 
 
+def is_worth_asking_ahead(file: InputFile) -> bool:
+    """The system reads ahead in text by itself, but it cannot know which columns of Parquet come next."""
+    return table_suffix(file.path) in PARQUET and file.size > SMALL_BYTES and not objects.is_url(file.path)
+
+
 def ask_ahead(file: InputFile, piece: int, schema: Schema, options: InputOptions) -> None:
-    """Has the disk begin on a piece of Parquet that is read soon. Any error is left for that reading."""
-    if (
-        table_suffix(file.path) in ("", *PARQUET)
-        and file.size > SMALL_BYTES
-        and not objects.is_url(file.path)
-    ):
-        used = {
-            name.lower() for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources
-        }
-        used.add((schema.value or "").lower())
-        with suppress(InputError, OSError):
-            table = open_table(file.path, options)
-            table.ask_ahead(piece, [name for name in table.types if name.lower() in used])
+    """Has the disk begin on a piece that is read soon."""
+    used = {name.lower() for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources}
+    used.add((schema.value or "").lower())
+    with readable(file.path):
+        table = open_table(file.path, options)
+        table.ask_ahead(piece, [name for name in table.types if name.lower() in used])
 
 
 def read_joined(

@@ -224,6 +224,9 @@ def _refuse_two_spellings(views: _Views) -> None:
 
 
 def _refuse_two_labels_of_one_meaning(views: _Views) -> None:
+    pairs = set().union(*(_evidence(mode).meanings for _, mode in views))
+    if len(pairs) == len(dict(pairs)):
+        return
     homes: dict[str, tuple[InputFile, list[str]]] = {}
     for file, mode in views if not any(_is_typed(mode) for _, mode in views) else ():
         spellings = defaultdict(list)
