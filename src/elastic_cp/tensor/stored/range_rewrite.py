@@ -8,6 +8,7 @@ import contextlib
 import itertools
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -25,6 +26,7 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
 from elastic_cp.tensor.stored import giants, long_keys, row_matcher
+from elastic_cp.tensor.stored.bulk import Bulk, Limits
 from elastic_cp.tensor.stored.columns import (
     FILE,
     QUARTERS_A_DAY,
@@ -53,7 +55,7 @@ from elastic_cp.tensor.stored.file_reader import (
 from elastic_cp.tensor.stored.file_writer import FileWriter, Written
 from elastic_cp.tensor.stored.lost_rows import Hasher, LostRows
 from elastic_cp.tensor.stored.row_matcher import ORIGIN, Matcher
-from elastic_cp.tensor.stored.rows import Rows, holding, prefixes
+from elastic_cp.tensor.stored.rows import PackedRows, Rows, end_of, holding, prefixes
 from elastic_cp.tensor.tiles import bucket_parts
 from elastic_cp.tensor.tiles.tile_buffer import KEY_BYTES_A_ROW, Bucket, fewer_for_keys
 
@@ -63,6 +65,7 @@ ROWS_A_FILE_BYTE = 512
 """The files of a dataset of over 13 billion rows are larger if memory allows, so that they stay few."""
 STEP_ROWS = 1 << 17
 """Stored rows that are unpacked at a time."""
+RIVALS_A_ROW, MOST_STEPS_IN_ONE = 16, 8
 
 
 def file_bytes(rows: int, held_bytes: int) -> int:
@@ -191,8 +194,12 @@ class Rewriter:
         low: int,
         held_bytes: int,
         pool: Pool,
+        lost_days: Iterable[tuple[int, int]] = (),
     ) -> None:
-        """The first so many `files` are replaced. The unfinished files take about `held_bytes` at most."""
+        """The first so many `files` are replaced. The unfinished files take about `held_bytes` at most.
+
+        `lost_days` has the first and the last day of each file of lost rows.
+        """
         self._plan, self._files, self._replaced, self._most_bytes = plan, files, replaced, held_bytes
         self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
         self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks, plan.form.schema)
@@ -248,17 +255,35 @@ class Rewriter:
         self._writers: dict[int, FileWriter] = {}
         self._begun: dict[int, int] = defaultdict(lambda: low)
         """By week, the hash at which its next file's range begins."""
+        self._lost_days, self._reached = set(lost_days), low
+        self._bulk: Bulk | None = None
+        self._main_week = 0
+        """That of the bulk."""
 
     def reach(self, high: int) -> int:
         """Unpacks the new rows up to here, or as far as their long keys allow. The next range ends there."""
-        while not (self._waiting and self._waiting[-1].end >= high):
+        special: list[Rows] = []
+
+        def line_up(parts: list[Rows]) -> None:
+            if filled := [own for own in parts if own.size]:
+                self._waiting.append(self._settled(Rows.concatenate(filled)))
+
+        while self._reached < high:
             key_bytes = sum(long_keys.text_bytes(own.long_keys) for own in self._waiting)
             if 2 * key_bytes > KEY_BYTES_A_ROW * self._most_rows:
-                return self._waiting[-1].end
+                high = self._waiting[-1].end
+                break
             if not (bucket := next(self._buckets, None)):
                 break
-            if (rows := self._without_giants(bucket)).size:
-                self._waiting.append(self._settled(rows))
+            rows = self._without_giants(bucket)
+            self._reached = end_of(rows.labels) if rows.size else self._reached
+            if isinstance(rows, PackedRows) and (own := self._special_rows(rows)):
+                special.append(own)
+                continue
+            line_up(special)
+            line_up([rows.unpacked() if isinstance(rows, PackedRows) else rows])
+            special.clear()
+        line_up(special)
         return high
 
     def files_needed(self, high: int) -> list[int]:
@@ -275,7 +300,11 @@ class Rewriter:
         """Pauses for `complete`. Between a giant's parts it gives the end of its hash, so files can end."""
         self._whole = {at: own for at, own in portions.items() if at < self._replaced}
         rows, most = sum(own.rows for own in portions.values()), rows_like(self._most_rows, portions.values())
-        for start, stop in steps(low, high, rows, min(most, rows_like(STEP_ROWS, portions.values()))):
+        new_rows, whole_rows = (sum(own.size for own in self._waiting), sum(own.rows for own in self._whole.values()))
+        # Of the files that stay, only the rows of the new rows' labels are unpacked.
+        unpacked = min(rows, whole_rows + max(RIVALS_A_ROW * new_rows, rows // MOST_STEPS_IN_ONE))
+        at_once = min(most, rows_like(STEP_ROWS, portions.values()) * max(1, rows) // max(1, unpacked))
+        for start, stop in steps(low, high, rows, at_once):
             while start < stop:
                 new = self._waiting[0] if self._waiting else None
                 end = min(stop, new.end) if new else stop
@@ -309,6 +338,8 @@ class Rewriter:
 
         Those of many weeks are spilled while they grow. Only without a disk for that do they end early.
         """
+        for rows in self._bulk_below(high):
+            self._writer(self._main_week).add(rows)
         if not is_last:
             self._spill()
         least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
@@ -415,7 +446,45 @@ class Rewriter:
     def _settled(self, new: Rows) -> Rows:
         return self._with_dates(self._matcher.settled(self._matcher.numbered(new)))
 
-    def _without_giants(self, bucket: Bucket) -> Rows:
+    def _special_rows(self, rows: PackedRows) -> Rows | None:
+        """Those that the bulk does not keep, or None if it keeps none. The first rows choose its week."""
+        if not self._dated or self._plan.again or self._plan.refiles or rows.long_keys:
+            return None
+        if self._files and self._matcher.coarsely_compared != self._matcher.compared:
+            return None  # The matcher then judges by the share of all times that are on whole minutes.
+        if not self._bulk:
+            weeks = looked_up(self._week_by_code, rows.column(self._dated))
+            self._main_week = int(self._weeks[np.bincount(each(weeks, 1)).argmax()])
+            self._bulk = Bulk(self._limits(self._dated), self._matcher, has_key=self._contest is not None)
+        return self._bulk.special_rows(rows)
+
+    def _limits(self, dated: int) -> Limits:
+        plan, days, long = self._plan, self._days, self._plan.long_column.name
+        is_due = (week_of(days) == self._main_week) & (self._lists[dated].values != 0)
+        is_due &= plan.first_day is None or days >= plan.first_day
+        is_contested = np.zeros(len(days), np.bool_)
+        for tables in () if self._contest else self._codes:
+            is_contested[tables[dated]] = True
+        for first, last in self._lost_days if self._contest else ():
+            is_contested |= (first <= days) & (days <= last)
+        if self._contest and plan.unhashed and plan.unhashed.lacks_winners:
+            is_contested |= np.maximum(days, 0) < plan.unhashed.before
+        return Limits(
+            dated,
+            self._no_date,
+            self._is_allowed | {dated: is_due},
+            partial(self._are_erased, long) if long in self._erased else None,
+            is_contested & is_due,
+            self._matcher.key_ranges(self._files) if self._contest and self._files else None,
+        )
+
+    def _bulk_below(self, high: int) -> Iterator[Rows]:
+        for rows in self._bulk.take(high) if self._bulk else ():
+            self._count(rows, 1)
+            self._note_files(rows)
+            yield rows
+
+    def _without_giants(self, bucket: Bucket) -> Rows | PackedRows:
         """Their rows are partitioned, and wait for their turn."""
         fields = [None if field == self._plan.form.long_key_field else field for field in self._fields]
         heads, most, rest = (
@@ -424,11 +493,11 @@ class Rewriter:
             [],
         )
         if bucket.rows <= most or not (found := giants.among(heads, most)):
-            return Rows.of_tiles(list(bucket), fields)
+            return PackedRows.of_tiles(list(bucket), fields)
         self._giants |= {giant: self._no_rows() for giant in found}
         sized = ((tile, fewer_for_keys(self._most_rows, tile.rows, tile.key_bytes)) for tile in bucket)
         for piece in itertools.chain.from_iterable(itertools.starmap(bucket_parts.pieces, sized)):
-            rows = Rows.of_tiles([piece], fields)
+            rows = PackedRows.of_tiles([piece], fields).unpacked()
             for giant in found:
                 self._giants[giant].add(rows.between(giant, giant + 1))
             rest.append(rows.only(np.repeat(~np.isin(prefixes(rows.labels), found), rows.lengths)))
@@ -581,6 +650,7 @@ class Rewriter:
         if new:
             given, new = new.size, self._still_wanted(new)
             self._passed_over += given - new.size
+            new = self._bulk.without_returned(new) if self._bulk else new
         if new and new.size:
             self._count(new, 1)
             parts.append(new)
@@ -661,21 +731,24 @@ class Rewriter:
         return counted.size
 
     def _note_files(self, rows: Rows) -> None:
-        counts = np.bincount(each(rows.columns[FILE], rows.size))
-        self._rows_written.update({file: int(counts[file]) for file in np.flatnonzero(counts).tolist()})
+        if self._plan.ranks is not None:
+            counts = np.bincount(each(rows.columns[FILE], rows.size))
+            self._rows_written.update({file: int(counts[file]) for file in np.flatnonzero(counts).tolist()})
 
     def _write(self, rows: Rows) -> None:
         if not rows.size:
             return
-        if self._plan.ranks is not None:
-            self._note_files(rows)
+        self._note_files(rows)
         own = self._weeks_of(rows)
         for index, part in [(own, rows)] if isinstance(own, int) else rows.split(own):
-            if (week := int(self._weeks[index])) not in self._writers:
-                self._writers[week] = FileWriter(
-                    self._plan.long_column, self._columns, self._lists, self._most_rows
-                )
-            self._writers[week].add(part)
+            week = int(self._weeks[index])
+            earlier = list(self._bulk_below(part.end)) if week == self._main_week else []
+            self._writer(week).add(Rows.union([*earlier, part]))
+
+    def _writer(self, week: int) -> FileWriter:
+        if week not in self._writers:
+            self._writers[week] = FileWriter(self._plan.long_column, self._columns, self._lists, self._most_rows)
+        return self._writers[week]
 
 
 def _bare(rows: Rows, wanted: Sequence[int]) -> Rows:

@@ -81,10 +81,26 @@ class Matcher:
 
     def numbered(self, new: Rows) -> Rows:
         """Takes rows as they travel, with their pieces in the column of files, and their lines last."""
-        pieces, columns = new.columns[FILE], list(new.columns)
-        columns[FILE] = looked_up(self._file_of_piece, pieces)
-        columns[ORIGIN] = pieces << _ROW_BITS | new.columns[ORIGIN]
+        filed = self.filed(new)
+        filed.columns[ORIGIN] = new.columns[FILE] << _ROW_BITS | new.columns[ORIGIN]
+        return filed
+
+    def filed(self, new: Rows) -> Rows:
+        """Puts the numbers of their files in the place of their pieces."""
+        columns = list(new.columns)
+        columns[FILE] = looked_up(self._file_of_piece, columns[FILE])
         return new._replace(columns=columns)
+
+    @property
+    def coarsely_compared(self) -> list[int]:
+        """The columns in which equal rows agree, however precise their times are."""
+        return [column for column in self.compared if column not in self._seconds]
+
+    def key_ranges(self, files: Sequence[OpenFile]) -> dict[int, tuple[int, int]]:
+        """The least and the greatest that one or more files have, in each of the key's plain columns."""
+        plain = (at for at in self.compared if self._ranks is not None and self._columns[at].coding == Coding.PLAIN)
+        ends = {column: [end for file in files for end in file.index.ranges[column]] for column in plain}
+        return {column: (min(own), max(own)) for column, own in ends.items()}
 
     def tallied(self, runs: Iterable[Rows]) -> list[Rows]:
         """Of each file's equal rows, the last. It takes the runs one by one, and gives one or none."""
@@ -183,13 +199,9 @@ class Matcher:
 
     def _are_in_range(self, new: Rows, files: Sequence[OpenFile], rows: slice) -> Array | bool:
         are_inside: Array | bool = True
-        for column in self.compared:
-            if self._ranks is not None and self._columns[column].coding == Coding.PLAIN:
-                ends, own = (
-                    [end for file in files for end in file.index.ranges[column]],
-                    at(new.columns[column], rows),
-                )
-                are_inside = are_inside & (min(ends) <= own) & (own <= max(ends))
+        for column, (least, greatest) in self.key_ranges(files).items():
+            own = at(new.columns[column], rows)
+            are_inside = are_inside & (least <= own) & (own <= greatest)
         return are_inside
 
 

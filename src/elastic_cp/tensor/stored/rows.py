@@ -12,7 +12,7 @@ from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored.columns import VALUE, Numbers, at, widened
 from elastic_cp.tensor.stored.long_keys import or_blank
-from elastic_cp.tensor.tiles.tile import Tile, unpack_fields
+from elastic_cp.tensor.tiles.tile import Tile, fill_columns, placed_words
 
 HASHES = 1 << 32
 """Ranges are of the hashes' upper 32 bits."""
@@ -29,6 +29,11 @@ def prefixes(labels: Labels) -> Array:
     return np.asarray(labels.hashes() >> 32).view(np.int64)
 
 
+def end_of(labels: Labels) -> int:
+    """Of the range of their rising hashes."""
+    return int(prefixes(labels.slice(len(labels) - 1, len(labels)))[0]) + 1
+
+
 class Rows(NamedTuple):
     labels: Labels
     """Each once, in the order of their hashes."""
@@ -39,22 +44,6 @@ class Rows(NamedTuple):
     value_type: int
     long_keys: Labels | None = None
     """For each row its key's text, which is empty if its words hold it. None stands for all empty."""
-
-    @staticmethod
-    def of_tiles(tiles: Sequence[Tile], fields: Sequence[int | None]) -> "Rows":
-        """A column without a field is 0."""
-        labels, lengths, places = _merged([(tile.labels, tile.lengths, tile.rows) for tile in tiles])
-        size, value_type = sum(tile.rows for tile in tiles), max(int(tile.ranges[1]) for tile in tiles)
-
-        def column(field: int) -> Numbers:
-            ends = {end for tile in tiles for end in tile.ranges[2 + 2 * field : 4 + 2 * field].tolist()}
-            return int(ends.pop()) if len(ends) == 1 else np.empty(size, np.int64)
-
-        columns = [0 if field is None else column(field) for field in fields]
-        pairs = zip(fields, columns, strict=True)
-        unpack_fields(tiles, places, {field or 0: own for field, own in pairs if not isinstance(own, int)})
-        keys = _placed_keys([(tile.long_keys, tile.rows) for tile in tiles], places)
-        return Rows(labels, lengths, size, columns, value_type, keys)
 
     @staticmethod
     def union(parts: Sequence["Rows"]) -> "Rows":
@@ -77,8 +66,7 @@ class Rows(NamedTuple):
 
     @property
     def end(self) -> int:
-        """Of the range of its hashes."""
-        return int(prefixes(self.labels.slice(len(self.labels) - 1, len(self.labels)))[0]) + 1
+        return end_of(self.labels)
 
     def between(self, low: int, high: int) -> "Rows":
         return self.of_labels(*np.searchsorted(prefixes(self.labels), (low, high)).tolist())
@@ -135,6 +123,60 @@ class Rows(NamedTuple):
         room = marks, np.empty(self.size + _SPARE_PLACES, np.uint32)
         call("stored_find_equals", self.lengths, len(self.lengths), self.size, *columns, *room, pairs, found)
         return pairs[: found[0], 0], pairs[: found[0], 1]
+
+
+class PackedRows(NamedTuple):
+    """New rows in the order of `Rows`, each still packed into words."""
+
+    labels: Labels
+    lengths: Array
+    ranges: Array
+    words: Array
+    fields: Sequence[int | None]
+    """The field of each column. One without a field is 0."""
+    long_keys: Labels | None
+
+    @staticmethod
+    def of_tiles(tiles: Sequence[Tile], fields: Sequence[int | None]) -> "PackedRows":
+        labels, lengths, places = _merged([(tile.labels, tile.lengths, tile.rows) for tile in tiles])
+        keys = _placed_keys([(tile.long_keys, tile.rows) for tile in tiles], places)
+        return PackedRows(labels, lengths, *placed_words(tiles, places), fields, keys)
+
+    @property
+    def size(self) -> int:
+        return len(self.words)
+
+    def of_labels(self, first: int, end: int) -> "PackedRows":
+        """It must have no long keys."""
+        if end - first == len(self.labels):
+            return self
+        start, lengths = int(self.lengths[:first].sum()), self.lengths[first:end]
+        words = self.words[start : start + int(lengths.sum())]
+        return self._replace(labels=self.labels.slice(first, end), lengths=lengths, words=words)
+
+    def column(self, index: int) -> Numbers:
+        return self._columns([self.fields[index]], None)[0]
+
+    def unpacked(self, rows: Array | None = None, columns: int | None = None) -> Rows:
+        """Some rising rows or all, with the first so many columns or all."""
+        numbers, value_type = self._columns(self.fields[:columns], rows), int(self.ranges[1])
+        if rows is None:
+            return Rows(self.labels, self.lengths, self.size, numbers, value_type, self.long_keys)
+        keys = self.long_keys and self.long_keys.take(rows)
+        return Rows(*holding(self.labels, self.lengths, rows), len(rows), numbers, value_type, keys)
+
+    def possible_equals(self, compared: Sequence[int]) -> tuple[Array, Array]:
+        """As `Rows.equals`, but rows that only share a hash are among them."""
+        fields = sum(1 << field for index in compared if (field := self.fields[index]) is not None)
+        call("stored_hashes", self.ranges, self.words, self.size, fields, hashes := np.empty(self.size, np.int64))
+        return Rows(self.labels, self.lengths, self.size, [hashes], 1).equals([0])
+
+    def _columns(self, fields: Sequence[int | None], rows: Array | None) -> list[Numbers]:
+        ends, count = self.ranges[2:].reshape(-1, 2).tolist(), self.size if rows is None else len(rows)
+        varying = (field for field in fields if field is not None and ends[field][0] != ends[field][1])
+        if columns := {field: np.empty(count, np.int64) for field in varying}:
+            fill_columns(self.ranges, self.words, rows, columns)
+        return [0 if field is None else columns.get(field, ends[field][0]) for field in fields]
 
 
 def holding(labels: Labels, lengths: Array, rows: Array) -> tuple[Labels, Array]:

@@ -11,7 +11,7 @@ import numpy as np
 
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.bindings import MOST_FIELDS, call
+from elastic_cp.tensor.bindings import MOST_FIELDS, RANGES_WORDS, call
 from elastic_cp.tensor.labelling.labels import Labels
 
 
@@ -33,13 +33,24 @@ class Tile(msgspec.Struct, frozen=True, eq=False):
         return int(self.long_keys.values[-1]) if self.long_keys else 0
 
 
-def unpack_fields(tiles: Sequence[Tile], places: Sequence[Array], columns: Mapping[int, Array]) -> None:
-    """Puts each tile's rows at their places (uint32) in the columns (int64), which are by field."""
+def placed_words(tiles: Sequence[Tile], places: Sequence[Array]) -> tuple[Array, Array]:
+    """Ranges that hold all the tiles' rows, and those rows as words (uint64), each at its place (uint32)."""
+    pairs = zip(tiles, places, strict=True)
+    described = np.array([(*map(address, (tile.ranges, tile.records, own)), tile.rows) for tile, own in pairs])
+    call("stored_packing", described, len(tiles), ranges := np.zeros(RANGES_WORDS, np.int64), count := np.zeros(1, np.int64))
+    rows, width = sum(tile.rows for tile in tiles), int(count[0])
+    words = np.empty((rows + 1, width), np.uint64)[:rows]  # Vectors read a little further.
+    call("stored_words", described, len(tiles), ranges, words)
+    return ranges, words
+
+
+def fill_columns(ranges: Array, words: Array, rows: Array | None, columns: Mapping[int, Array]) -> None:
+    """Puts some of the placed rows (int64), or all, into the columns (int64), which are by field."""
     addresses = np.zeros(MOST_FIELDS, np.int64)
     addresses[list(columns)] = list(map(address, columns.values()))
-    described = [
-        (address(tile.ranges), address(tile.records), address(own), tile.rows)
-        for tile, own in zip(tiles, places, strict=True)
-    ]
-    rows = sum(tile.rows for tile in tiles)
-    call("stored_columns", np.array(described, np.int64), len(tiles), rows, addresses)
+    call("stored_columns", ranges, words, rows, len(words if rows is None else rows), addresses)
+
+
+def unpack_fields(tiles: Sequence[Tile], places: Sequence[Array], columns: Mapping[int, Array]) -> None:
+    """Puts each tile's rows at their places (uint32) in the columns."""
+    fill_columns(*placed_words(tiles, places), None, columns)

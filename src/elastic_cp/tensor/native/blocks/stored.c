@@ -73,7 +73,7 @@ VECTORISED Status stored_place(const uint32_t *slices, const uint32_t *lengths, 
     return OK;
 }
 
-/* Mirrored in stored/rows.py. */
+/* Mirrored in tiles/tile.py. */
 typedef struct {
     const Ranges *ranges;
     const uint8_t *records;
@@ -101,29 +101,74 @@ INLINE void place_tile(const PlacedTile *tile, const Packing *to, int value_type
     }
 }
 
-/* Puts the tiles' rows at their places, in those of the fields' `columns` that are not NULL. A row is moved while it
- * is packed, and so touches one line of the cache, and not one for each column. */
-VECTORISED Status stored_columns(const PlacedTile *tiles, int64_t count, int64_t rows, uint64_t *const *columns) {
-    Ranges ranges = {0};
-    for (int64_t at = 0; at < count; at++) include_ranges(&ranges, tiles[at].ranges);
-    Packing to = packing_for(&ranges);
-    uint64_t *placed = malloc(rows * to.words * sizeof *placed + PADDING);
-    if (!placed) return NO_MEMORY;
+/* Gives the `ranges` that hold all the tiles' rows, and the words of a row that is packed by them. */
+Status stored_packing(const PlacedTile *tiles, int64_t count, Ranges *ranges, int64_t *words) {
+    for (int64_t at = 0; at < count; at++) include_ranges(ranges, tiles[at].ranges);
+    *words = packing_for(ranges).words;
+    return OK;
+}
+
+/* Puts the tiles' rows at their places. A row is moved while it is packed, and so touches one line of the cache, and
+ * not one for each column. */
+VECTORISED Status stored_words(const PlacedTile *tiles, int64_t count, const Ranges *ranges, uint64_t *placed) {
+    Packing to = packing_for(ranges);
     for (const PlacedTile *tile = tiles; tile < tiles + count; tile++) {
-        if (to.words == 2) /* the usual case, as a constant */
-            place_tile(tile, &to, ranges.value_type, placed, 2);
-        else
-            place_tile(tile, &to, ranges.value_type, placed, to.words);
+        switch (to.words) { /* the usual cases, as constants */
+            case 1: place_tile(tile, &to, ranges->value_type, placed, 1); break;
+            case 2: place_tile(tile, &to, ranges->value_type, placed, 2); break;
+            default: place_tile(tile, &to, ranges->value_type, placed, to.words);
+        }
     }
+    return OK;
+}
+
+/* A strip of placed rows, which are the given ones or else follow each other. */
+INLINE void load_placed(const uint64_t *placed, int word_count, uint64_t wanted, const int64_t *rows, int64_t start,
+                        int count, Words words) {
+    for (int w = 0; w < word_count; w++) {
+        if (!(wanted >> w & 1)) continue;
+        if (rows)
+            UNROLLED for (int i = 0; i < count; i++) words[w][i] = placed[rows[start + i] * word_count + w];
+        else
+            load_strided((const uint8_t *)(placed + start * word_count + w), 8 * word_count, count, words[w]);
+    }
+}
+
+/* Fills those of the fields' `columns` that are not NULL. */
+VECTORISED Status stored_columns(const Ranges *ranges, const uint64_t *placed, const int64_t *rows, int64_t count,
+                                 uint64_t *const *columns) {
+    Packing to = packing_for(ranges);
     Words words;
-    for (int64_t start = 0; start < rows; start += STRIP) {
-        int own = smaller(STRIP, rows - start);
-        for (int w = 0; w < to.words; w++)
-            load_strided((const uint8_t *)(placed + start * to.words + w), 8 * to.words, own, words[w]);
+    uint64_t wanted = 0;
+    for (int f = 0; f < to.fields; f++) wanted |= (uint64_t)(columns[f] != NULL) << to.places[f].word;
+    for (int64_t start = 0; start < count; start += STRIP) {
+        int own = smaller(STRIP, count - start);
+        load_placed(placed, to.words, wanted, rows, start, own, words);
         for (int f = 0; f < to.fields; f++)
             if (columns[f]) get_fields(to.places[f], words, own, columns[f] + start);
     }
-    free(placed);
+    return OK;
+}
+
+/* Hashes each placed row's `fields`, for which it has a bit each. */
+VECTORISED Status stored_hashes(const Ranges *ranges, const uint64_t *placed, int64_t count, uint64_t fields,
+                                uint64_t *restrict hashes) {
+    Packing to = packing_for(ranges);
+    Words words;
+    uint64_t masks[MAX_FIELDS] = {0}, wanted = 0;
+    for (int f = 0; f < to.fields; f++)
+        if (fields >> f & 1 && to.places[f].mask)
+            masks[to.places[f].word] |= to.places[f].mask << to.places[f].shift, wanted |= (uint64_t)1 << to.places[f].word;
+    for (int64_t start = 0; start < count; start += STRIP, hashes += STRIP) {
+        int own = smaller(STRIP, count - start);
+        load_placed(placed, to.words, wanted, NULL, start, own, words);
+        memset(hashes, 0, own * sizeof *hashes);
+        for (int w = 0; w < to.words; w++)
+            for (int i = 0; masks[w] && i < own; i++) {
+                uint64_t mixed = (hashes[i] ^ (words[w][i] & masks[w])) * 0x9e3779b97f4a7c15;
+                hashes[i] = mixed ^ mixed >> 32;
+            }
+    }
     return OK;
 }
 
