@@ -31,8 +31,8 @@ from elastic_cp.tensor.stored.file_reader import OpenFile, Portion, steps
 from elastic_cp.tensor.stored.range_rewrite import Ended, NewRows, Plan, Rewriter, Rivals
 from elastic_cp.tensor.stored.rows import bounds
 
-NEW_ROW_WEIGHT = 16
-"""A new row is unpacked while it waits, and takes as much memory as so many stored ones."""
+NEW_ROW_WEIGHT = 4
+"""A new row takes as much memory while it waits as so many stored ones."""
 HELD_SHARE, MOST_HELD_BYTES = 0.1, 256 << 20
 """Of a node's memory, for files that are being written, and again for those that are being read."""
 

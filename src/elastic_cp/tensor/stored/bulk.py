@@ -16,7 +16,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.stored.columns import VOID, each, looked_up
 from elastic_cp.tensor.stored.row_matcher import ORIGIN, Matcher, without
-from elastic_cp.tensor.stored.rows import PackedRows, Rows, prefixes
+from elastic_cp.tensor.stored.rows import PackedRows, Rows, end_of, prefixes
 
 MOST_SPECIAL_SHARE = 0.5
 """Of a bucket's rows. With more, all are unpacked."""
@@ -39,7 +39,8 @@ class Limits(NamedTuple):
 
 class _Held(NamedTuple):
     rows: PackedRows
-    is_kept: Array
+    end: int
+    is_out: Array
     away: Array
     origins: Array
     """The rows that may come back, and what they are known by."""
@@ -50,6 +51,10 @@ class Bulk:
         self._limits, self._matcher, self._has_key = limits, matcher, has_key
         self._held: deque[_Held] = deque()
         self._lines = 0
+
+    @property
+    def held_bytes(self) -> int:
+        return sum(own.rows.words.nbytes for own in self._held)
 
     def special_rows(self, rows: PackedRows) -> Rows | None:
         """Keeps the others. Gives None, and keeps nothing, if they are too few."""
@@ -65,7 +70,7 @@ class Bulk:
             special.columns[ORIGIN] = np.arange(self._lines, self._lines + special.size)
             self._lines += special.size
         origins, may_return = each(self._matcher.numbered(special).columns[ORIGIN], special.size), is_usual[places]
-        self._held.append(_Held(rows, ~is_special, places[may_return], origins[may_return]))
+        self._held.append(_Held(rows, end_of(rows.labels), is_special, places[may_return], origins[may_return]))
         return special
 
     def without_returned(self, survivors: Rows) -> Rows:
@@ -73,26 +78,25 @@ class Bulk:
         origins, returned = np.sort(each(survivors.columns[ORIGIN], survivors.size)), []
         for held in self._held if survivors.size else ():
             is_back = origins.take(origins.searchsorted(held.origins), mode="clip") == held.origins
-            held.is_kept[held.away[is_back]] = True
+            held.is_out[held.away[is_back]] = False
             returned.append(held.origins[is_back])
         return without(survivors, np.concatenate(returned)) if returned else survivors
 
-    def take(self, high: int) -> Iterator[Rows]:
-        """The rows below a hash, with their files' numbers. No row returns to them afterwards."""
+    def take(self, high: int) -> Iterator[PackedRows]:
+        """The rows below a hash. No row returns to them afterwards."""
         while self._held:
             held = self._held[0]
-            if not (count := int(prefixes(held.rows.labels).searchsorted(high))):
+            count = len(held.rows.labels) if held.end <= high else int(prefixes(held.rows.labels).searchsorted(high))
+            if not count:
                 return
             self._held.popleft()
             rows = held.rows.of_labels(0, count)
             if count < len(held.rows.labels):
                 rest, stays = held.rows.of_labels(count, len(held.rows.labels)), held.away >= rows.size
-                self._held.appendleft(
-                    _Held(rest, held.is_kept[rows.size :], held.away[stays] - rows.size, held.origins[stays])
-                )
-            is_kept = held.is_kept[: rows.size]
-            if is_kept.any():
-                yield self._matcher.filed(rows.unpacked(None if is_kept.all() else np.flatnonzero(is_kept), ORIGIN))
+                away, origins = held.away[stays] - rows.size, held.origins[stays]
+                self._held.appendleft(_Held(rest, held.end, held.is_out[rows.size :], away, origins))
+            if (rows := rows.without(np.flatnonzero(held.is_out[: rows.size]))).size:
+                yield rows
 
     def _are_usual(self, rows: PackedRows, codes: Array | int) -> Array:
         limits, found = self._limits, np.ones(rows.size, np.bool_)

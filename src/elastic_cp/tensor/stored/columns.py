@@ -1,6 +1,6 @@
 """What a dataset keeps of each row, as columns of numbers, and how one is packed."""
 
-from typing import Literal, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 import numpy as np
@@ -100,10 +100,40 @@ def pack(numbers: Numbers) -> tuple[Array, int, int]:
     least, greatest = range_of(numbers)
     if isinstance(numbers, int) or least == greatest:
         return np.empty(0, np.uint8), least, greatest
-    bits = bits_for(least, greatest)
-    packed = np.zeros(-(-len(numbers) * bits // 8) + PADDING_BYTES, np.uint8)
+    packed = _room_for(len(numbers), bits := bits_for(least, greatest))
     call("stored_pack", numbers, len(numbers), least, bits, packed)
     return packed, least, greatest
+
+
+class Narrow(NamedTuple):
+    """A field of up to 32 bits in rows of words."""
+
+    words: Array
+    """One for each row, which need not be neighbours."""
+    shift: int = 0
+    mask: int = (1 << 32) - 1
+    base: int = 0
+
+    def packed(self, table: Array | None = None, used: Array | None = None) -> tuple[Array, int, int]:
+        """As `pack`, or of its entries in a table (int32). One of -1 takes the next that is not `used`."""
+        numbers, found = np.empty(count := len(self.words), np.uint32), np.empty(2, np.int64)
+        call("stored_narrow", self._described(), count, table, used, numbers, found)
+        (least, greatest), base = found.tolist(), self.base if table is None else 0
+        packed = _room_for(count, bits := bits_for(least, greatest))
+        if bits:
+            call("stored_pack_narrow", numbers, count, least, bits, packed)
+        return packed, base + least, base + greatest
+
+    def tally(self, sums: Array) -> None:
+        """Adds 1 to each row's sum (int64)."""
+        call("stored_tally_narrow", self._described(), len(self.words), sums)
+
+    def _described(self) -> Array:
+        return np.array((address(self.words), self.words.strides[0] // 8, *self[1:]), np.int64)
+
+
+def _room_for(count: int, bits: int) -> Array:
+    return np.zeros(bits and -(-count * bits // 8) + PADDING_BYTES, np.uint8)
 
 
 def described(packed: Array, first: int, least: int, greatest: int) -> tuple[int, int, int, int]:

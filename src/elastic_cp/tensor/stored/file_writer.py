@@ -1,7 +1,7 @@
 """Makes one file of tiles, from rows that come in the order of their hashes."""
 
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -9,12 +9,12 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, Writer
-from elastic_cp.tensor.bindings import call, fresh_bytes
+from elastic_cp.tensor.bindings import fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored import long_keys
-from elastic_cp.tensor.stored.columns import FILE, Column, Numbers, bits_for, each, pack, range_of
+from elastic_cp.tensor.stored.columns import FILE, Column, Narrow, Numbers, bits_for, each, pack, range_of
 from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, checksum
-from elastic_cp.tensor.stored.rows import Rows, prefixes
+from elastic_cp.tensor.stored.rows import PackedRows, Rows, prefixes
 
 TILE_ROWS = 1 << 15
 """So many rows wait for a tile, unless it is its file's last."""
@@ -52,6 +52,14 @@ class Written(NamedTuple):
         return self.files[0], self.files[-1] + 1
 
 
+def _tile_ends(rows: Rows | PackedRows, key_bytes: int) -> Iterable[tuple[int, int]]:
+    """Among their labels."""
+    if (count := 1 + key_bytes // TILE_KEY_BYTES) == 1:
+        return [(0, len(rows.labels))]
+    ends = offsets_of(rows.lengths).searchsorted(np.arange(count + 1) * rows.size // count)
+    return itertools.pairwise(np.unique(ends).tolist())
+
+
 class FileWriter:
     def __init__(
         self, long_column: Column, columns: Sequence[Column], lists: Mapping[int, Labels], most_rows: int
@@ -64,7 +72,8 @@ class FileWriter:
         self._used = np.zeros((len(columns), 1), np.int64)
         self._files: set[int] = set()
         self._waiting: list[Rows] = []
-        self._tile_rows = min(TILE_ROWS, most_rows)
+        self.tile_rows = min(TILE_ROWS, most_rows)
+        self._key_columns = [at for at, own in enumerate(columns) if own.role == "key"]
         self._tiles: list[tuple[int, int, int, int]] = []
         self._sections = [_Section([], [], []) for _ in range(1 + len(columns))]
         self._pool, self._packs_bits = Pool(), True
@@ -72,8 +81,26 @@ class FileWriter:
     def add(self, rows: Rows) -> None:
         self._waiting.append(rows)
         key_bytes = sum(long_keys.text_bytes(own.long_keys) for own in self._waiting)
-        if sum(own.size for own in self._waiting) >= self._tile_rows or key_bytes >= TILE_KEY_BYTES:
+        if sum(own.size for own in self._waiting) >= self.tile_rows or key_bytes >= TILE_KEY_BYTES:
             self._make_tiles()
+
+    def add_packed(self, rows: PackedRows, file_of_piece: Array, files: Iterable[int]) -> None:
+        """Takes rows as they travel, which are from these `files`. It makes tiles of them alone."""
+        if self._waiting:
+            self._make_tiles()
+        self._files.update(files)
+        ends = rows.ranges[2:].reshape(-1, 2).tolist()
+        key_bits = sum(bits_for(*ends[rows.fields[at] or 0]) for at in self._key_columns if rows.fields[at])
+
+        def part(column: int, own: PackedRows) -> _Part:
+            numbers = own.narrow(column) or own.column(column)
+            if column != FILE:
+                return self._column_part(column, numbers, own)
+            pieces = numbers if isinstance(numbers, Narrow) else Narrow(each(numbers, 1))
+            return _Part.of(*pieces.packed(file_of_piece.astype(np.int32)))
+
+        for own in itertools.starmap(rows.of_labels, _tile_ends(rows, rows.size * key_bits // 8)):
+            self._make_tile(own, [part(at, own) for at in range(len(self._columns))])
 
     def spill(self, pool: Pool, pages: Writer) -> None:
         """Nothing is lost if the disk refuses."""
@@ -108,35 +135,32 @@ class FileWriter:
         yield from section.held
 
     def _make_tiles(self) -> None:
-        share_a_label = len({own.end for own in self._waiting}) < len(
-            self._waiting
-        )  # A giant comes in parts.
+        share_a_label = len({own.end for own in self._waiting}) < len(self._waiting)  # As a giant's parts do
         rows, self._waiting = (Rows.union if share_a_label else Rows.concatenate)(self._waiting), []
-        words = (own for column, own in zip(self._columns, rows.columns, strict=True) if column.role == "key")
-        key_bytes = rows.size * sum(bits_for(*range_of(own)) for own in words) // 8
-        count = 1 + (key_bytes + long_keys.text_bytes(rows.long_keys)) // TILE_KEY_BYTES
-        ends = offsets_of(rows.lengths).searchsorted(np.arange(count + 1) * rows.size // count)
-        for first, end in itertools.pairwise(np.unique(ends).tolist()):
-            self._make_tile(rows.of_labels(first, end))
+        first, last = range_of(files := rows.columns[FILE])
+        self._files.update([first] if first == last else (first + np.flatnonzero(np.bincount(files - first))).tolist())
+        key_bits = sum(bits_for(*range_of(rows.columns[at])) for at in self._key_columns)
+        for ends in _tile_ends(rows, rows.size * key_bits // 8 + long_keys.text_bytes(rows.long_keys)):
+            own = rows.of_labels(*ends)
+            self._make_tile(own, [self._column_part(at, own.columns[at], own) for at in range(len(self._columns))])
 
-    def _make_tile(self, rows: Rows) -> None:
+    def _make_tile(self, rows: Rows | PackedRows, columns: list[_Part]) -> None:
         hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))
         self._tiles.append((int(hashes[0]), int(hashes[1]), rows.size, rows.value_type))
-        first, last = range_of(files := rows.columns[FILE])
-        self._files.update(
-            [first] if first == last else (first + np.flatnonzero(np.bincount(files - first))).tolist()
-        )
-        parts = [_Part.of(self._packed(Heads(rows.labels, rows.lengths)))]
-        for at, column in enumerate(self._columns):
-            if column.has_long_keys:
-                parts.append(_Part.of(long_keys.pack(rows.long_keys)))
-            else:
-                parts.append(_Part.of(*pack(self._renumbered(at, rows.columns[at]))))
+        parts = [_Part.of(self._packed(Heads(rows.labels, rows.lengths))), *columns]
         for section, part in zip(self._sections, parts, strict=True):
             section.entries.append(part.entry)
             section.held.append(part.data)
             self.size_bytes += len(part.data)
             self.held_bytes += len(part.data)
+
+    def _column_part(self, column: int, numbers: Numbers | Narrow, rows: Rows | PackedRows) -> _Part:
+        if self._columns[column].has_long_keys:
+            return _Part.of(long_keys.pack(rows.long_keys))
+        if column not in self._lists:
+            return _Part.of(*(numbers.packed() if isinstance(numbers, Narrow) else pack(numbers)))
+        codes = numbers if isinstance(numbers, Narrow) else Narrow(each(numbers, 1))
+        return _Part.of(*codes.packed(self._numbers[column], self._used[column]))
 
     def _packed(self, heads: Heads) -> Array:
         """In bits, unless that took more room than compression in the file's first tile."""
@@ -144,13 +168,6 @@ class FileWriter:
         if len(self._tiles) == 1:
             self._packs_bits = in_bits is not None and len(in_bits) <= len(heads.pack())
         return in_bits if in_bits is not None and self._packs_bits else heads.pack()
-
-    def _renumbered(self, column: int, numbers: Numbers) -> Numbers:
-        if column not in self._lists:
-            return numbers
-        own = np.empty_like(codes := each(numbers, 1))
-        call("stored_renumber", codes, len(codes), self._numbers[column], self._used[column], own)
-        return int(own[0]) if isinstance(numbers, int) else own
 
     def _used_labels(self, column: int) -> Labels:
         used = np.flatnonzero(self._numbers[column] >= 0)

@@ -83,6 +83,8 @@ class Hasher:
         """`lists` has the labels by code of each coded column, and `dated` is the column of the days."""
         self._form, self._lists, self._dated, self._salt = form, lists, dated, salt
         self._columns = columns_of(form)
+        self._tags: dict[int, Array] = {}
+        """By column and code, or 0 until it is needed."""
 
     def cells(self, rows: Rows) -> dict[int, Array]:
         """By column, the numbers in which rows of one key can differ. What stands in for a time is none."""
@@ -122,7 +124,13 @@ class Hasher:
         tags = {long: np.repeat(erasures.tags(rows.labels, self._salt), rows.lengths)}
         for at, column in enumerate(self._columns):
             if column.role == "label":
-                codes, places = np.unique(each(rows.columns[at], rows.size), return_inverse=True)
-                tags[column.name] = erasures.tags(self._lists[at].take(codes), self._salt)[places]
+                tags[column.name] = self._tags_of(at, each(rows.columns[at], rows.size))
         own = np.repeat(prefixes(rows.labels).astype(np.uint32), rows.lengths)
         return LostRows(own, self.days(rows), self.hashes(rows), tags)
+
+    def _tags_of(self, column: int, codes: Array) -> Array:
+        known, labels = self._tags.get(column, np.empty(0, np.uint64)), self._lists[column]
+        self._tags[column] = known = np.append(known, np.zeros(len(labels) - len(known), np.uint64))
+        if len(new := np.unique(codes[known[codes] == 0])):
+            known[new] = erasures.tags(labels.take(new), self._salt)
+        return np.asarray(known[codes])

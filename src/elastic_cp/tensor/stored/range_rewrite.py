@@ -32,6 +32,7 @@ from elastic_cp.tensor.stored.columns import (
     QUARTERS_A_DAY,
     VOID,
     Column,
+    Narrow,
     Numbers,
     columns_of,
     each,
@@ -65,7 +66,9 @@ ROWS_A_FILE_BYTE = 512
 """The files of a dataset of over 13 billion rows are larger if memory allows, so that they stay few."""
 STEP_ROWS = 1 << 17
 """Stored rows that are unpacked at a time."""
-RIVALS_A_ROW, MOST_STEPS_IN_ONE = 16, 8
+RIVALS_A_ROW, MOST_STEPS_IN_ONE = 4, 16
+WAITING_ROWS, UNPACKED_ROW_BYTES = 1 << 19, 64
+"""New rows that are unpacked at a time. Those of the bulk count by their bytes."""
 
 
 def file_bytes(rows: int, held_bytes: int) -> int:
@@ -255,13 +258,13 @@ class Rewriter:
         self._writers: dict[int, FileWriter] = {}
         self._begun: dict[int, int] = defaultdict(lambda: low)
         """By week, the hash at which its next file's range begins."""
-        self._lost_days, self._reached = set(lost_days), low
+        self._lost_days, self._reached, self._advanced = set(lost_days), low, low
         self._bulk: Bulk | None = None
         self._main_week = 0
         """That of the bulk."""
 
     def reach(self, high: int) -> int:
-        """Unpacks the new rows up to here, or as far as their long keys allow. The next range ends there."""
+        """Unpacks the new rows up to here, or as far as memory allows. The next range ends there."""
         special: list[Rows] = []
 
         def line_up(parts: list[Rows]) -> None:
@@ -270,8 +273,11 @@ class Rewriter:
 
         while self._reached < high:
             key_bytes = sum(long_keys.text_bytes(own.long_keys) for own in self._waiting)
-            if 2 * key_bytes > KEY_BYTES_A_ROW * self._most_rows:
-                high = self._waiting[-1].end
+            waiting = sum(own.size for own in (*self._waiting, *special))
+            waiting += self._bulk.held_bytes // UNPACKED_ROW_BYTES if self._bulk else 0
+            is_full = waiting >= min(WAITING_ROWS, self._most_rows) and self._reached > self._advanced
+            if is_full or 2 * key_bytes > KEY_BYTES_A_ROW * self._most_rows:
+                high = self._reached
                 break
             if not (bucket := next(self._buckets, None)):
                 break
@@ -284,6 +290,7 @@ class Rewriter:
             line_up([rows.unpacked() if isinstance(rows, PackedRows) else rows])
             special.clear()
         line_up(special)
+        self._advanced = high
         return high
 
     def files_needed(self, high: int) -> list[int]:
@@ -338,8 +345,8 @@ class Rewriter:
 
         Those of many weeks are spilled while they grow. Only without a disk for that do they end early.
         """
-        for rows in self._bulk_below(high):
-            self._writer(self._main_week).add(rows)
+        for rows in self._bulk.take(high) if self._bulk else ():
+            self._write_bulk(rows)
         if not is_last:
             self._spill()
         least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
@@ -478,11 +485,24 @@ class Rewriter:
             self._matcher.key_ranges(self._files) if self._contest and self._files else None,
         )
 
-    def _bulk_below(self, high: int) -> Iterator[Rows]:
-        for rows in self._bulk.take(high) if self._bulk else ():
-            self._count(rows, 1)
-            self._note_files(rows)
-            yield rows
+    def _write_bulk(self, rows: PackedRows) -> None:
+        writer, days = self._writer(self._main_week), rows.narrow(self._dated or 0)
+        if rows.size < writer.tile_rows or not days or np.any(rows.column(VOID) & IS_VOID):
+            writer.add(self._counted(rows))
+            return
+        days.tally(self._gains)
+        by_piece, files = np.zeros(len(self._plan.file_of_piece), np.int64), Counter[int]()
+        (rows.narrow(FILE) or Narrow(each(rows.column(FILE), rows.size))).tally(by_piece)
+        for piece in np.flatnonzero(by_piece).tolist():
+            files[int(self._plan.file_of_piece[piece])] += int(by_piece[piece])
+        self._rows_written.update(files if self._contest else {})
+        writer.add_packed(rows, self._plan.file_of_piece, files)
+
+    def _counted(self, bulk: PackedRows) -> Rows:
+        rows = self._matcher.filed(bulk.unpacked())
+        self._count(rows, 1)
+        self._note_files(rows)
+        return rows._replace(columns=rows.columns[:ORIGIN])
 
     def _without_giants(self, bucket: Bucket) -> Rows | PackedRows:
         """Their rows are partitioned, and wait for their turn."""
@@ -742,8 +762,8 @@ class Rewriter:
         own = self._weeks_of(rows)
         for index, part in [(own, rows)] if isinstance(own, int) else rows.split(own):
             week = int(self._weeks[index])
-            earlier = list(self._bulk_below(part.end)) if week == self._main_week else []
-            self._writer(week).add(Rows.union([*earlier, part]))
+            earlier = self._bulk.take(part.end) if self._bulk and week == self._main_week else ()
+            self._writer(week).add(Rows.union([*map(self._counted, earlier), part]))
 
     def _writer(self, week: int) -> FileWriter:
         if week not in self._writers:

@@ -1,5 +1,6 @@
 """The rows of a range of hashes while they are changed: unpacked, with those of each label together."""
 
+import functools
 import itertools
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -8,9 +9,9 @@ import numpy as np
 
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.bindings import MOST_FIELDS, call
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
-from elastic_cp.tensor.stored.columns import VALUE, Numbers, at, widened
+from elastic_cp.tensor.stored.columns import VALUE, Narrow, Numbers, at, widened
 from elastic_cp.tensor.stored.long_keys import or_blank
 from elastic_cp.tensor.tiles.tile import Tile, fill_columns, placed_words
 
@@ -146,6 +147,10 @@ class PackedRows(NamedTuple):
     def size(self) -> int:
         return len(self.words)
 
+    @property
+    def value_type(self) -> int:
+        return int(self.ranges[1])
+
     def of_labels(self, first: int, end: int) -> "PackedRows":
         """It must have no long keys."""
         if end - first == len(self.labels):
@@ -157,9 +162,24 @@ class PackedRows(NamedTuple):
     def column(self, index: int) -> Numbers:
         return self._columns([self.fields[index]], None)[0]
 
-    def unpacked(self, rows: Array | None = None, columns: int | None = None) -> Rows:
-        """Some rising rows or all, with the first so many columns or all."""
-        numbers, value_type = self._columns(self.fields[:columns], rows), int(self.ranges[1])
+    def narrow(self, index: int) -> Narrow | None:
+        """A column where it lies, if it varies within 32 bits."""
+        if (field := self.fields[index]) is None:
+            return None
+        word, shift, mask, base = _places(self.ranges.tobytes())[field]
+        return Narrow(self.words[:, word], shift, mask, base) if 0 < mask < 1 << 32 else None
+
+    def without(self, rows: Array) -> "PackedRows":
+        """Removes some rising rows in place. It must have no long keys."""
+        if not len(rows):
+            return self
+        call("stored_remove", self.words, *self.words.shape, rows, len(rows))
+        labels, lengths = _with_rows(self.labels, self.lengths - _held_of(self.lengths, rows))
+        return self._replace(labels=labels, lengths=lengths, words=self.words[: self.size - len(rows)])
+
+    def unpacked(self, rows: Array | None = None) -> Rows:
+        """Some rising rows, or all."""
+        numbers, value_type = self._columns(self.fields, rows), self.value_type
         if rows is None:
             return Rows(self.labels, self.lengths, self.size, numbers, value_type, self.long_keys)
         keys = self.long_keys and self.long_keys.take(rows)
@@ -179,9 +199,24 @@ class PackedRows(NamedTuple):
         return [0 if field is None else columns.get(field, ends[field][0]) for field in fields]
 
 
+@functools.lru_cache(maxsize=4)
+def _places(ranges: bytes) -> list[list[int]]:
+    call("stored_places", np.frombuffer(ranges, np.int64), places := np.zeros((MOST_FIELDS, 4), np.int64))
+    return list(places.tolist())
+
+
 def holding(labels: Labels, lengths: Array, rows: Array) -> tuple[Labels, Array]:
     """The labels that have some of these rising rows, and how many each has."""
-    own = np.diff(np.searchsorted(rows, offsets_of(lengths))).astype(np.uint32)
+    return _with_rows(labels, _held_of(lengths, rows))
+
+
+def _held_of(lengths: Array, rows: Array) -> Array:
+    rows = rows.astype(np.int64, copy=False)
+    call("stored_holding", lengths, len(lengths), rows, len(rows), held := np.empty(len(lengths), np.uint32))
+    return held
+
+
+def _with_rows(labels: Labels, own: Array) -> tuple[Labels, Array]:
     return (labels, own) if own.all() else (labels.take(np.flatnonzero(own)), own[own > 0])
 
 

@@ -46,17 +46,94 @@ VECTORISED Status stored_range(const int64_t *numbers, int64_t count, Range *fou
     return OK;
 }
 
-/* Numbers codes in the order of their first use. `numbers` has -1 for those that have none yet. */
-VECTORISED Status stored_renumber(const int64_t *codes, int64_t count, int32_t *numbers, int64_t *used,
-                                  int64_t *restrict out) {
-    for (; count > 0; count -= STRIP, codes += STRIP, out += STRIP) {
-        int64_t own = smaller(STRIP, count), signs = 0;
-        UNROLLED for (int64_t i = 0; i < own; i++) out[i] = numbers[codes[i]];
-        for (int64_t i = 0; i < own; i++) signs |= out[i];
-        for (int64_t i = 0; signs < 0 && i < own; i++) {
-            if (numbers[codes[i]] < 0) numbers[codes[i]] = (*used)++;
-            out[i] = numbers[codes[i]];
+/* A field of up to 32 bits in rows of words. Mirrored in stored/columns.py. */
+typedef struct {
+    const uint64_t *words;
+    int64_t stride, shift;
+    uint64_t mask, base;
+} Narrow;
+
+INLINE void load_narrow(Narrow field, int64_t start, int count, uint32_t *restrict numbers) {
+    const uint64_t *from = field.words + start * field.stride;
+    if (field.stride == 1) /* the usual cases, as constants */
+        for (int64_t i = 0; i < count; i++) numbers[i] = from[i] >> field.shift & field.mask;
+    else if (field.stride == 2)
+        for (int64_t i = 0; i < count; i++) numbers[i] = from[2 * i] >> field.shift & field.mask;
+    else
+        for (int64_t i = 0; i < count; i++) numbers[i] = from[i * field.stride] >> field.shift & field.mask;
+}
+
+/* Gives each row's number without the base, or else its entry in `table`, and their range. An entry of -1 first gets
+ * the next number that is not `used`. */
+VECTORISED Status stored_narrow(const Narrow *field, int64_t count, int32_t *table, int64_t *used, uint32_t *restrict out,
+                                Range *found) {
+    uint32_t least = UINT32_MAX, greatest = 0, codes[STRIP];
+    for (int64_t start = 0; start < count; start += STRIP, out += STRIP) {
+        int own = smaller(STRIP, count - start);
+        load_narrow(*field, start, own, table ? codes : out);
+        if (table) {
+            int32_t *entries = table + field->base, signs = 0;
+            look_up((uint32_t *)entries, codes, own, out);
+            for (int i = 0; i < own; i++) signs |= out[i];
+            for (int i = 0; signs < 0 && i < own; i++) {
+                if ((int32_t)out[i] >= 0) continue;
+                if (entries[codes[i]] < 0) entries[codes[i]] = (*used)++;
+                out[i] = entries[codes[i]];
+            }
         }
+        for (int i = 0; i < own; i++) least = out[i] < least ? out[i] : least, greatest = out[i] > greatest ? out[i] : greatest;
+    }
+    *found = (Range){least, greatest};
+    return OK;
+}
+
+/* As `stored_pack`. Eight short numbers fill whole bytes, so they need not wait for the eight before. */
+VECTORISED Status stored_pack_narrow(const uint32_t *numbers, int64_t count, uint64_t least, int64_t bits, uint8_t *out) {
+    for (; count > 0; count -= STRIP, numbers += STRIP, out += STRIP / 8 * bits) {
+        uint64_t words[STRIP];
+        if (bits > 16 || count < STRIP + 64) {
+            for (int i = 0; i < smaller(STRIP, count); i++) words[i] = numbers[i];
+            out[0] = 0, append(words, smaller(STRIP, count), least, bits, 1, 0, out);
+            continue;
+        }
+        uint32_t pairs[STRIP / 2], base = least;
+        for (int i = 0; i < STRIP / 2; i++) pairs[i] = (numbers[2 * i] - base) | (numbers[2 * i + 1] - base) << bits;
+        for (int i = 0; i < STRIP / 4; i++) words[i] = pairs[2 * i] | (uint64_t)pairs[2 * i + 1] << 2 * bits;
+        UNROLLED for (int i = 0; i < STRIP / 8; i++) {
+            uint64_t low = words[2 * i] | words[2 * i + 1] << 2 * bits << 2 * bits, high = words[2 * i + 1] >> (64 - 4 * bits);
+            memcpy(out + i * bits, &low, 8), memcpy(out + i * bits + 8, &high, 8);
+        }
+    }
+    return OK;
+}
+
+VECTORISED Status stored_tally_narrow(const Narrow *field, int64_t count, int64_t *restrict sums) {
+    uint32_t codes[STRIP];
+    for (int64_t start = 0; start < count; start += STRIP) {
+        int own = smaller(STRIP, count - start);
+        load_narrow(*field, start, own, codes);
+        UNROLLED for (int i = 0; i < own; i++) sums[field->base + codes[i]]++;
+    }
+    return OK;
+}
+
+/* Gives each label the number of its rows that are among some rising ones. */
+Status stored_holding(const uint32_t *lengths, int64_t labels, const int64_t *rows, int64_t count, uint32_t *restrict held) {
+    for (int64_t label = 0, end = 0, at = 0; label < labels; label++) {
+        int64_t first = at, last = at + lengths[label] - 1;
+        end += lengths[label];
+        if (last < count && last >= first && rows[last] < end) at = last + 1;
+        while (at < count && rows[at] < end) at++;
+        held[label] = at - first;
+    }
+    return OK;
+}
+
+/* Closes the gaps of some rising rows of so many words. */
+Status stored_remove(uint64_t *words, int64_t count, int64_t width, const int64_t *rows, int64_t removed) {
+    for (int64_t at = 0; at < removed; at++) {
+        int64_t first = rows[at] + 1, end = at + 1 < removed ? rows[at + 1] : count;
+        memmove(words + (first - at - 1) * width, words + first * width, (end - first) * width * sizeof *words);
     }
     return OK;
 }
@@ -105,6 +182,16 @@ INLINE void place_tile(const PlacedTile *tile, const Packing *to, int value_type
 Status stored_packing(const PlacedTile *tiles, int64_t count, Ranges *ranges, int64_t *words) {
     for (int64_t at = 0; at < count; at++) include_ranges(ranges, tiles[at].ranges);
     *words = packing_for(ranges).words;
+    return OK;
+}
+
+/* For each field its word, its shift, its mask and its base. */
+Status stored_places(const Ranges *ranges, uint64_t (*places)[4]) {
+    Packing packing = packing_for(ranges);
+    for (int f = 0; f < packing.fields; f++) {
+        Place own = packing.places[f];
+        places[f][0] = own.word, places[f][1] = own.shift, places[f][2] = own.mask, places[f][3] = own.base;
+    }
     return OK;
 }
 
