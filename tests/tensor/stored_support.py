@@ -61,6 +61,7 @@ class HeldDataset:
         self.host = SimpleNamespace(me=ME, disk=self, threads=threads, pools=None)
         self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, None, 3.0
         self.store = self.peers = self.cluster = self
+        self.late = SimpleNamespace(unsaved={})
         self.opened = SimpleNamespace(replica_holders=(), copies=2)
         self.writer, self.pool = SimpleNamespace(done=0.0), Pool()
         self._parts, self._handlers = Parts(self.host, self, self), {}

@@ -101,7 +101,10 @@ class Rewriting:
         files = await every(map(self._parts.open, located, columns))
         held_bytes = min(MOST_HELD_BYTES, int(HELD_SHARE * self._session.host.me.memory_bytes))
         ends = bounds(request.block, plan.form.grid.blocks)
-        lost_days, pool = [(own.tiles.first_day, own.tiles.last_day) for own in request.lost], self._session.pool
+        lost_days, pool = (
+            [(own.tiles.first_day, own.tiles.last_day) for own in request.lost],
+            self._session.pool,
+        )
         rewriter = await compute(
             lambda: Rewriter(plan, new, files, len(request.replaced), ends[0], held_bytes, pool, lost_days)
         )

@@ -20,6 +20,8 @@ from elastic_cp.tensor.stored.rows import PackedRows, Rows, end_of, prefixes
 
 MOST_SPECIAL_SHARE = 0.5
 """Of a bucket's rows. With more, all are unpacked."""
+_FIRST_LINE = 1 << 39
+"""Without a key, special rows are told apart by lines that no other row has."""
 
 
 class Limits(NamedTuple):
@@ -50,7 +52,7 @@ class Bulk:
     def __init__(self, limits: Limits, matcher: Matcher, *, has_key: bool) -> None:
         self._limits, self._matcher, self._has_key = limits, matcher, has_key
         self._held: deque[_Held] = deque()
-        self._lines = 0
+        self._lines = _FIRST_LINE
 
     @property
     def held_bytes(self) -> int:
@@ -66,11 +68,16 @@ class Bulk:
         for own in rows.possible_equals(self._matcher.coarsely_compared):
             is_special[own] = True
         special = rows.unpacked(places := np.flatnonzero(is_special))
-        if not self._has_key:  # The lines of such rows do not travel.
+        if not self._has_key:
             special.columns[ORIGIN] = np.arange(self._lines, self._lines + special.size)
             self._lines += special.size
-        origins, may_return = each(self._matcher.numbered(special).columns[ORIGIN], special.size), is_usual[places]
-        self._held.append(_Held(rows, end_of(rows.labels), is_special, places[may_return], origins[may_return]))
+        origins, may_return = (
+            each(self._matcher.numbered(special).columns[ORIGIN], special.size),
+            is_usual[places],
+        )
+        self._held.append(
+            _Held(rows, end_of(rows.labels), is_special, places[may_return], origins[may_return])
+        )
         return special
 
     def without_returned(self, survivors: Rows) -> Rows:
@@ -86,7 +93,11 @@ class Bulk:
         """The rows below a hash. No row returns to them afterwards."""
         while self._held:
             held = self._held[0]
-            count = len(held.rows.labels) if held.end <= high else int(prefixes(held.rows.labels).searchsorted(high))
+            count = (
+                len(held.rows.labels)
+                if held.end <= high
+                else int(prefixes(held.rows.labels).searchsorted(high))
+            )
             if not count:
                 return
             self._held.popleft()
@@ -104,7 +115,9 @@ class Bulk:
             found &= undated == 0
         for column, is_allowed in limits.is_allowed.items():
             if not is_allowed.all():
-                found &= np.asarray(looked_up(is_allowed, codes if column == limits.dated else rows.column(column)), np.bool_)
+                found &= np.asarray(
+                    looked_up(is_allowed, codes if column == limits.dated else rows.column(column)), np.bool_
+                )
         if limits.are_erased and (is_erased := limits.are_erased(rows.labels)).any():
             found &= np.repeat(~is_erased, rows.lengths)
         return found

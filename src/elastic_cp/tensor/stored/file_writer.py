@@ -138,11 +138,15 @@ class FileWriter:
         share_a_label = len({own.end for own in self._waiting}) < len(self._waiting)  # As a giant's parts do
         rows, self._waiting = (Rows.union if share_a_label else Rows.concatenate)(self._waiting), []
         first, last = range_of(files := rows.columns[FILE])
-        self._files.update([first] if first == last else (first + np.flatnonzero(np.bincount(files - first))).tolist())
+        self._files.update(
+            [first] if first == last else (first + np.flatnonzero(np.bincount(files - first))).tolist()
+        )
         key_bits = sum(bits_for(*range_of(rows.columns[at])) for at in self._key_columns)
         for ends in _tile_ends(rows, rows.size * key_bits // 8 + long_keys.text_bytes(rows.long_keys)):
             own = rows.of_labels(*ends)
-            self._make_tile(own, [self._column_part(at, own.columns[at], own) for at in range(len(self._columns))])
+            self._make_tile(
+                own, [self._column_part(at, own.columns[at], own) for at in range(len(self._columns))]
+            )
 
     def _make_tile(self, rows: Rows | PackedRows, columns: list[_Part]) -> None:
         hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))

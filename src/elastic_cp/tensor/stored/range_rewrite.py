@@ -307,7 +307,10 @@ class Rewriter:
         """Pauses for `complete`. Between a giant's parts it gives the end of its hash, so files can end."""
         self._whole = {at: own for at, own in portions.items() if at < self._replaced}
         rows, most = sum(own.rows for own in portions.values()), rows_like(self._most_rows, portions.values())
-        new_rows, whole_rows = (sum(own.size for own in self._waiting), sum(own.rows for own in self._whole.values()))
+        new_rows, whole_rows = (
+            sum(own.size for own in self._waiting),
+            sum(own.rows for own in self._whole.values()),
+        )
         # Of the files that stay, only the rows of the new rows' labels are unpacked.
         unpacked = min(rows, whole_rows + max(RIVALS_A_ROW * new_rows, rows // MOST_STEPS_IN_ONE))
         at_once = min(most, rows_like(STEP_ROWS, portions.values()) * max(1, rows) // max(1, unpacked))
@@ -767,7 +770,9 @@ class Rewriter:
 
     def _writer(self, week: int) -> FileWriter:
         if week not in self._writers:
-            self._writers[week] = FileWriter(self._plan.long_column, self._columns, self._lists, self._most_rows)
+            self._writers[week] = FileWriter(
+                self._plan.long_column, self._columns, self._lists, self._most_rows
+            )
         return self._writers[week]
 
 

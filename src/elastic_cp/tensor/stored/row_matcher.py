@@ -98,7 +98,9 @@ class Matcher:
 
     def key_ranges(self, files: Sequence[OpenFile]) -> dict[int, tuple[int, int]]:
         """The least and the greatest that one or more files have, in each of the key's plain columns."""
-        plain = (at for at in self.compared if self._ranks is not None and self._columns[at].coding == Coding.PLAIN)
+        plain = (
+            at for at in self.compared if self._ranks is not None and self._columns[at].coding == Coding.PLAIN
+        )
         ends = {column: [end for file in files for end in file.index.ranges[column]] for column in plain}
         return {column: (min(own), max(own)) for column, own in ends.items()}
 

@@ -188,7 +188,14 @@ class PackedRows(NamedTuple):
     def possible_equals(self, compared: Sequence[int]) -> tuple[Array, Array]:
         """As `Rows.equals`, but rows that only share a hash are among them."""
         fields = sum(1 << field for index in compared if (field := self.fields[index]) is not None)
-        call("stored_hashes", self.ranges, self.words, self.size, fields, hashes := np.empty(self.size, np.int64))
+        call(
+            "stored_hashes",
+            self.ranges,
+            self.words,
+            self.size,
+            fields,
+            hashes := np.empty(self.size, np.int64),
+        )
         return Rows(self.labels, self.lengths, self.size, [hashes], 1).equals([0])
 
     def _columns(self, fields: Sequence[int | None], rows: Array | None) -> list[Numbers]:

@@ -36,8 +36,16 @@ class Tile(msgspec.Struct, frozen=True, eq=False):
 def placed_words(tiles: Sequence[Tile], places: Sequence[Array]) -> tuple[Array, Array]:
     """Ranges that hold all the tiles' rows, and those rows as words (uint64), each at its place (uint32)."""
     pairs = zip(tiles, places, strict=True)
-    described = np.array([(*map(address, (tile.ranges, tile.records, own)), tile.rows) for tile, own in pairs])
-    call("stored_packing", described, len(tiles), ranges := np.zeros(RANGES_WORDS, np.int64), count := np.zeros(1, np.int64))
+    described = np.array(
+        [(*map(address, (tile.ranges, tile.records, own)), tile.rows) for tile, own in pairs]
+    )
+    call(
+        "stored_packing",
+        described,
+        len(tiles),
+        ranges := np.zeros(RANGES_WORDS, np.int64),
+        count := np.zeros(1, np.int64),
+    )
     rows, width = sum(tile.rows for tile in tiles), int(count[0])
     words = np.empty((rows + 1, width), np.uint64)[:rows]  # Vectors read a little further.
     call("stored_words", described, len(tiles), ranges, words)

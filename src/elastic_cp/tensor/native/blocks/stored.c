@@ -165,6 +165,7 @@ INLINE void place_tile(const PlacedTile *tile, const Packing *to, int value_type
     plan_repacking(from.places, to, 1 << VALUE, &plan);
     for (int64_t start = 0; start < tile->rows; start += STRIP) {
         int count = smaller(STRIP, tile->rows - start);
+        fetch(tile->records + (start + count) * from.stride, count * from.stride);
         load_words(&from, tile->records + start * from.stride, count, read);
         repack_words(&plan, read, count, written);
         if (to->places[VALUE].mask) {
