@@ -11,7 +11,6 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 
-from elastic_cp.cli import arguments
 from elastic_cp.cli.commands import ALL
 from elastic_cp.client.results.summary import Summary
 from tests.cli.running import COMMAND, run, run_json, taps, with_outage
@@ -110,12 +109,11 @@ def test_the_python_page(desk):
 
 
 def test_the_reference_names_every_command_option_and_field():
-    def names():
-        for words, command in ALL.commands():
-            yield from words.split()
-            yield from (
-                flag for parameter in arguments.parameters_of(command) for flag in parameter.flags[:1]
-            )
+    def names(command):
+        for parameter in command.params:
+            yield from (flag for flag in parameter.opts if flag.startswith("--"))
+        for name in command.list_commands(None) if hasattr(command, "commands") else ():
+            yield from (name, *names(command.get_command(None, name)))
 
     def section(page, heading):
         return (DOCS / page).read_text().split(f"\n## {heading}\n")[1].split("\n#")[0]
@@ -123,7 +121,7 @@ def test_the_reference_names_every_command_option_and_field():
     commands = (DOCS / "cli.md").read_text()
     commands += section("input.md", "Options") + section("machines.md", "Options of `node`")
     results = section("formats.md", "`result.json`")
-    assert [name for name in names() if name not in commands] == []
+    assert [name for name in names(ALL) if name not in commands] == []
     assert [field for field in Summary.__struct_fields__ if f"`{field}`" not in results] == []
 
 

@@ -9,26 +9,15 @@ from elastic_cp import cli
 def of_command(command, path):
     yield path
     for parameter in command.params:
-        for flag in (*parameter.opts, *parameter.secondary_opts):
+        # Nobody types an argument's name.
+        for flag in (
+            own if own[0] == "-" else "an argument" for own in (*parameter.opts, *parameter.secondary_opts)
+        ):
             yield f"{path} {flag}"
             if not parameter.required:
                 yield f"{path} without {flag}"
-    for name, subcommand in getattr(command, "commands", {}).items():
-        yield from of_command(subcommand, f"{path} {name}")
-
-
-def of_todays_commands():
-    """Releases up to fe49e0b7 have Typer's `app` instead."""
-    from elastic_cp.cli import arguments, commands
-
-    yield from ("elastic-cp", "elastic-cp --version", "elastic-cp without --version")
-    for words, command in commands.ALL.commands():
-        yield from (f"elastic-cp {words.split()[0]}", path := f"elastic-cp {words}")
-        for parameter in arguments.parameters_of(command):
-            for flag in parameter.flags or [parameter.name]:
-                yield f"{path} {flag}"
-                if not parameter.is_required:
-                    yield f"{path} without {flag}"
+    for name in command.list_commands(None) if hasattr(command, "commands") else ():
+        yield from of_command(command.get_command(None, name), f"{path} {name}")
 
 
 def of_python(thing, path):
@@ -45,12 +34,12 @@ def of_python(thing, path):
 
 
 def names():
-    if hasattr(cli, "app"):
+    if hasattr(cli, "app"):  # Up to fe49e0b7.
         import typer.main
 
         yield from of_command(typer.main.get_command(cli.app), "elastic-cp")
     else:
-        yield from of_todays_commands()
+        yield from of_command(cli.commands.ALL, "elastic-cp")
     for name in elastic_cp.__all__:
         yield from of_python(getattr(elastic_cp, name), name)
 

@@ -1,55 +1,38 @@
 """The `elastic-cp` command. Commands import what they need when they run, so that each starts quickly."""
 
 import io
+import itertools
 import os
 import signal
 import sys
 from collections.abc import Sequence
 
-from elastic_cp.cli import arguments, commands
-from elastic_cp.cli.arguments import Exit, UsageError
-from elastic_cp.cli.commands import Group
+import click
+
+from elastic_cp.cli import commands
+from elastic_cp.cli.arguments import Exit
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
 from elastic_cp.errors import ElasticError, InputError, Stalled, require_utf8
-from elastic_cp.version import __version__
+
+_LISTS = ("--modes", "--key", "--columns", "--missing", "--closed", "--unknown", "--fix", "--by")
 
 
-def run(words: Sequence[str], name: str = "elastic-cp", group: Group = commands.ALL) -> None:
-    """Runs the command that the words name. Raises `Exit` for any status but 0."""
-    if not words or words[0] == "--help":
-        print(_help_of(name, group))
-        if not words:
-            raise Exit(BAD_INPUT)
-        return None
-    if words[0] == "--version" and group is commands.ALL:
-        return print(f"elastic-cp {__version__}")
-    if words[0] not in group.names():
-        problem = f"there is no command {words[0]!r}{arguments.nearest(words[0], group.names())}"
-        raise UsageError(f"{problem}\nSee `{name} --help`.")
-    found, name, words = group.member(words[0]), f"{name} {words[0]}", words[1:]
-    if isinstance(found, Group):
-        return run(words, name, found)
-    if arguments.asks_for_help(found, words):
-        from elastic_cp.cli import help_pages
-
-        return print(help_pages.of_command(name, found))
-    try:
-        values = arguments.values_for(found, words)
-    except UsageError as error:
-        raise UsageError(f"{error}\nSee `{name} --help`.") from None
-    return found(**values)
+def run(words: Sequence[str]) -> None:
+    """Runs the command that the words name. Its errors are left to the caller."""
+    _refuse_lists_given_twice(list(words))
+    with commands.ALL.make_context("elastic-cp", list(words)) as context:
+        commands.ALL.invoke(context)
 
 
-def _help_of(name: str, group: Group) -> str:
-    from elastic_cp.cli import help_pages
-
-    def about(word: str) -> str:
-        found = group.member(word)
-        return found.about if isinstance(found, Group) else (found.__doc__ or "").partition("\n")[0]
-
-    entries = [(section, word, about(word)) for section, words in group.sections.items() for word in words]
-    entries += [("Options", "--version", "Print the version.")] * (group is commands.ALL)
-    return help_pages.page(f"{name} COMMAND [--help] ...", group.about, entries)
+def _refuse_lists_given_twice(arguments: list[str]) -> None:
+    """The last value would win, where other options add up."""
+    values: dict[str, str] = {}
+    for word, following in itertools.pairwise([*itertools.takewhile("--".__ne__, arguments), ""]):
+        option, is_joined, value = word.partition("=")
+        value = value if is_joined else following
+        if option in _LISTS and values.setdefault(option, value) != value:
+            joined = "one file with all the rows" if option == "--unknown" else f"{values[option]},{value}"
+            raise InputError(f"{option} is given twice; give it once, as with {joined}")
 
 
 def main() -> None:
@@ -67,7 +50,10 @@ def main() -> None:
         if sys.stdout:
             sys.stdout.flush()
     except Exit as end:
-        sys.exit(end.status)
+        sys.exit(end.exit_code)
+    except click.ClickException as error:
+        error.show()
+        sys.exit(error.exit_code)
     except KeyboardInterrupt:
         sys.exit(128 + signal.SIGINT)
     except BrokenPipeError:  # As into `head`. The interpreter must not try to flush the rest.

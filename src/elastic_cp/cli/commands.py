@@ -1,35 +1,34 @@
 """The commands by name. A command's module is imported only when it is asked for."""
 
 import importlib
-from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any
 
-from elastic_cp.cli.arguments import Command
+import click
+
+from elastic_cp.cli.arguments import Command, write_sections
+from elastic_cp.version import __version__
 
 
-class Group(NamedTuple):
-    about: str
-    sections: dict[str, dict[str, "str | Group"]]
-    """By heading and name: a module of this package with its function, or more commands."""
+class Group(click.Group):
+    def __init__(self, about: str, sections: dict[str, dict[str, Any]]) -> None:
+        """By heading and name, `sections` has a module of this package with its function, or a group."""
+        super().__init__(help=about, context_settings={"max_content_width": 110})
+        self._headings = {name: heading for heading, own in sections.items() for name in own}
+        self._members = {name: member for own in sections.values() for name, member in own.items()}
 
-    def names(self) -> list[str]:
-        return [name for section in self.sections.values() for name in section]
+    def list_commands(self, ctx: click.Context | None) -> list[str]:
+        return list(self._members)
 
-    def member(self, name: str) -> "Command | Group":
-        found = next(section[name] for section in self.sections.values() if name in section)
-        if isinstance(found, Group):
+    def get_command(self, ctx: click.Context | None, cmd_name: str) -> click.Command | None:
+        if not isinstance(found := self._members.get(cmd_name), str):
             return found
         module, function = found.split(".")
-        command: Command = getattr(importlib.import_module(f"elastic_cp.cli.{module}"), function)
-        return command
+        return Command(cmd_name, getattr(importlib.import_module(f"elastic_cp.cli.{module}"), function))
 
-    def commands(self) -> Iterator[tuple[str, Command]]:
-        """All below it, each with its words."""
-        for name in self.names():
-            if isinstance(found := self.member(name), Group):
-                yield from ((f"{name} {inner}", command) for inner, command in found.commands())
-            else:
-                yield name, found
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        found = ((name, self.get_command(ctx, name)) for name in self._members)
+        about = ((name, (own.help or "").partition("\n")[0]) for name, own in found if own)
+        write_sections(formatter, [(self._headings[name], (name, text)) for name, text in about])
 
 
 DATASET = Group(
@@ -106,3 +105,4 @@ ALL = Group(
         },
     },
 )
+click.version_option(__version__, message="elastic-cp %(version)s", help="Print the version.")(ALL)
