@@ -89,6 +89,86 @@ def test_a_pass_over_long_runs_is_the_same_step(lanes, rank):
 
 
 @every_isa
+@pytest.mark.parametrize(
+    ("sizes", "rank"),
+    [((30, 7, 3), 32), ((7, 3, 30), 5), ((7, 30), 16), ((5, 30, 3, 2), 41), ((30, 7, 3), 100), ((9, 2), 320)],
+)
+def test_a_coarse_pass_is_that_step_but_for_its_rounding(lanes, sizes, rank):
+    lengths = [0, 1, 15, 16, 0, 17, 2500, *[75] * 20, 3, 0]
+    block, own, shared = random_case(sizes, lengths, rank)
+    kernel, counts = started(block, own, shared, lanes, Inner(1), batch=sum(lengths))
+    kernel.set_coarse(True)
+    assert sum(map(kernel.advance, [2999, 75, 978])) == sum(lengths)  # The second is too short for tables.
+    found, exact = [counts, *kernel.finish()[0]], expected_counts(block, own, shared)
+    assert np.allclose(counts, exact[0], rtol=1e-4, atol=0) == (rank <= lanes)
+    for got, expected in zip(found, exact, strict=True):
+        np.testing.assert_allclose(got, expected, rtol=0.012)
+        np.testing.assert_allclose(got.sum(axis=1), expected.sum(axis=1), rtol=1e-5)
+
+
+def test_a_coarse_pass_loses_no_count_of_a_very_long_slice():
+    block, own, shared = random_case((30, 7, 3), [600_000, 40], 16)
+    kernel, _ = started(block, own, shared, most_lanes(), Inner(1), batch=1)
+    kernel.set_coarse(True)
+    for got, places in zip(kernel.count(lambda: kernel.advance(600_040)), block.indices.T, strict=True):
+        np.testing.assert_allclose(got.sum(axis=1), np.bincount(places, block.values), rtol=1e-4)
+
+
+def distinct_case(rank, lengths):
+    """Slice i has the first 1 + i % 10 of some components, with one count of the last of them."""
+    random, sizes = np.random.default_rng(rank), (400, 24, 5)
+    shared = [random.dirichlet([0.05] * size, rank).T.astype(np.float32) + 1e-7 for size in sizes]
+    components = []
+    for number, length in enumerate(lengths):
+        *usual, rare = random.permutation(rank)[: 2 + number % 10]
+        components += [*random.choice(usual, max(length - 1, 0)), rare][:length]
+    draws = random.random((len(sizes), len(components), 1))
+    indices = [
+        (rows.cumsum(axis=0).T[components] < each).sum(axis=1)
+        for rows, each in zip(shared, draws, strict=True)
+    ]
+    indices = np.minimum(np.transpose(indices), np.array(sizes) - 1).astype(np.uint16, order="C")
+    block = Block(
+        (len(lengths), *sizes), 0, np.cumsum([0, *lengths]), indices, np.ones(len(indices), np.uint8)
+    )
+    return block, [rows / rows.sum(axis=0) for rows in shared]
+
+
+def fitted(block, shared, lanes, *, is_coarse=False):
+    own = np.ones((block.sizes[0], rank := shared[0].shape[1]), np.float32)
+    kernel = Kernel(block, rank, 1.3, lanes=lanes)
+    kernel.set_slices(own, np.ones(rank), own)
+    kernel.set_inner(Inner(200, 1e-5, floor=0.01))
+    kernel.set_shared(shared)
+    kernel.set_coarse(is_coarse)
+    kernel.count(lambda: kernel.advance(len(block.values)))
+    return kernel, own
+
+
+@every_isa
+@pytest.mark.parametrize("rank", [5, 32, 41])
+def test_a_guessed_row_settles_where_an_even_one_does(lanes, rank):
+    block, shared = distinct_case(rank, [0, 1, 2500, *range(60, 100)])
+    (kernel, own), (_, guessed) = (fitted(block, shared, lanes, is_coarse=each) for each in (False, True))
+    exact = kernel.log_likelihood(own, shared, 1e-10)
+    assert kernel.log_likelihood(guessed, shared, 1e-10) == pytest.approx(exact, rel=1e-5)
+
+
+@every_isa
+@pytest.mark.parametrize("rank", [5, 16, 32, 41, 100])
+def test_a_narrowed_refit_loses_no_count_and_scores_its_own_rows(lanes, rank):
+    block, shared = distinct_case(rank, [0, 1, 15, 1500, 16, 2500, 17, *range(60, 100), 0])
+    kernel, own = fitted(block, shared, lanes)
+    best, lengths = own.copy(), np.diff(block.starts)
+    own *= np.random.default_rng(0).uniform(0.7, 1.3, own.shape)
+    kernel.seek(0)
+    score = kernel.scored(lambda: kernel.refit(len(block.values), True), shared, 1e-10, narrows=True)
+    np.testing.assert_allclose(own.sum(axis=1), lengths, rtol=1e-3)
+    assert score == pytest.approx(kernel.log_likelihood(own, shared, 1e-10), rel=1e-6)
+    assert score == pytest.approx(kernel.log_likelihood(best, shared, 1e-10), rel=5e-4)
+
+
+@every_isa
 def test_the_second_mini_batch_sees_the_replica_that_the_spring_gives(lanes):
     block, own, shared = random_case((20, 6), [40] * 10, rank=12)
     kernel, _ = started(block, own, shared, lanes, Inner(1), batch=200)

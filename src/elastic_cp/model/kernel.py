@@ -26,6 +26,9 @@ _LONG_RUN = 8
 """Entries. The end of a run is a branch that cannot be predicted, so short runs cost more than they save."""
 _ENTRIES_A_MASKED_CELL = 4
 """Annealing looks at the mask again after so many, which cost several times as much as the look."""
+_MOST_JOINT_ROWS = 4096
+_PLACES_BEYOND = 1024
+"""As in poisson.h."""
 ROW_FLOOR = 1e-5
 """A replica's entries are at least this part of their column's mean."""
 
@@ -77,10 +80,14 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_void_p, "tally_floats tally slice_rows exposure slice_counts"),
         ("most_inner", ctypes.c_int64),
         *_fields(ctypes.c_double, "tolerance slice_floor ridge"),
-        *_fields(ctypes.c_int64, "drop_negligible"),
+        *_fields(ctypes.c_int64, "drop_negligible narrows"),
         *_fields(ctypes.c_void_p, "rows counts spilled average proposal prior"),
         ("spill_entries", ctypes.c_int64),
         *_fields(ctypes.c_double, "weight memory anchor row_floor row_scale"),
+        *_fields(ctypes.c_void_p, "tables joint_counts places"),
+        *_fields(ctypes.c_int64, "outer joint_rows"),
+        ("joint_strides", ctypes.c_int64 * 7),
+        *_fields(ctypes.c_int64, "is_tabled decoded_first decoded_end"),
         ("annealing", ctypes.c_int64),
         ("powers", ctypes.c_double * 7),
         ("smoothing", ctypes.c_double * 7),
@@ -261,6 +268,30 @@ class Kernel:
         state.most_inner, state.tolerance, state.ridge = inner.most, inner.tolerance, ridge
         state.slice_floor = inner.floor / self._rank
 
+    def set_coarse(self, is_coarse: bool) -> None:
+        """Lets long sweeps that count read the replica in bfloat16, if the block's shape suits `tables.h`.
+
+        That hides a change of under 0.2% in an entry, so the patterns must be distinct.
+        """
+        state, sizes = self._state, np.diff(self._first_row)
+        state.tables, state.outer = None, int(sizes.argmax())
+        others = np.where(np.arange(len(sizes)) == state.outer, 1, sizes).tolist()
+        is_usual = len(sizes) > 1 and state.threads == 1 and not (state.wide_indices or state.long_runs)
+        if not (is_coarse and is_usual and math.prod(others) <= _MOST_JOINT_ROWS):
+            return
+        state.joint_rows = math.prod(others)
+        state.joint_strides = tuple(
+            math.prod(others[m + 1 :]) * (m != state.outer) for m in range(len(sizes))
+        )
+        if "tables" not in self._arrays:
+            halved = math.ceil(state.width / state.lanes / 2) * state.lanes
+            self._attach(
+                tables=libraries.aligned_zeros(state.joint_rows + sizes.max(), halved),
+                joint_counts=libraries.aligned_zeros(state.joint_rows, state.width),
+                places=np.zeros(2 * (state.buffered + _PLACES_BEYOND), np.uint32),
+            )
+        state.tables = self._arrays["tables"].ctypes.data
+
     def set_shared(self, shared: Sequence[Array]) -> None:
         """Makes them the replica, which is all that `refit` and `progress_estimate` need.
 
@@ -393,10 +424,16 @@ class Kernel:
         state.counts, state.drop_negligible = counts, False
         return done
 
-    def scored(self, run: Callable[[], None], shared: Sequence[Array], guard: float) -> float:
-        """The `log_likelihood` of the slices that `run` refits in place, against these very rows."""
+    def scored(
+        self, run: Callable[[], None], shared: Sequence[Array], guard: float, narrows: bool = False
+    ) -> float:
+        """The `log_likelihood` of the slices that `run` refits in place, against these very rows.
+
+        With `narrows`, a row may lose its slight entries for good. So it must be near its optimum already.
+        """
         self.set_chances(shared)
         self._state.guard, self._state.likelihood = guard, 0.0
+        self._state.narrows = narrows and not self._state.slices_observed
         run()
         self._state.guard = 0.0
         return float(self._state.likelihood)

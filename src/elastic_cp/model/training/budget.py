@@ -25,6 +25,10 @@ LONG_PASS_ENTRIES = 1 << 24
 """For each thread. A pass over so many takes longer than an exchange."""
 
 
+def is_large(problem: Problem) -> bool:
+    return problem.totals.nnz >= LONG_PASS_ENTRIES
+
+
 def has_long_passes(problem: Problem) -> bool:
     return problem.totals.nnz >= LONG_PASS_ENTRIES * problem.blocks * problem.threads
 

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
+from elastic_cp.model.control.stationarity import MANY_SLICES
 from elastic_cp.model.exchange import Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
@@ -36,7 +37,7 @@ from elastic_cp.model.solvers.exposure import (
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.block_loss import kernel_can_score, poisson_null_losses, poisson_score
-from elastic_cp.model.training.budget import Budget, has_long_passes
+from elastic_cp.model.training.budget import Budget, is_large
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
@@ -63,6 +64,10 @@ POLL_FLOATS = 1 << 24
 """Nonzeros times rank between looks at whether the epoch has ended: some milliseconds."""
 MOST_UNSCALED_MODES = 4
 """A product of more shares may be too small for float32."""
+DISTINCT = 0.25
+"""The gain for each count from which bfloat16 rows hide only a hundredth of what "converged" allows."""
+NEAR = 0.01
+"""The squared distance from the start of a whole pass within which its private rows have their components."""
 TINY = 1e-300
 
 
@@ -106,6 +111,8 @@ class PoissonReplica:
         )
         self._groups = Groups(problem, index, block, margins)
         self._tolerance = 1.0
+        self._gain = 0.0
+        """Over the null model, for each count, by the latest progress estimate."""
         self.momentum, self._turn = Momentum(), 0
         self._held: dict[int, Array] = {}
         """By mode: the counts that the center holds for this block."""
@@ -117,7 +124,8 @@ class PoissonReplica:
         """What the held counts of replicated slices have beyond the observed ones."""
         self._tied: list[Array] = []
         """For `tied`: the replica's columns, which outlive an exchange."""
-        self._has_passed = False
+        self._passed_from: list[Array] = []
+        """The same, of the latest period that was a whole pass."""
         self._anchor: Anchor | None = None
         self._sampled_part = sampled_part(problem)
         self._scored: tuple[list[Array], float] | None = None
@@ -194,6 +202,7 @@ class PoissonReplica:
         if plan.share < 1:
             self._kernel.seek(first_slice)
         start = self._start(ahead)
+        self._kernel.set_coarse(self._bears_rounding())
         self._solve_ill_conditioned(start, own, budget)
         anchors = plan.anchor and self._total > 0 and not self._is_below_float32
         anchors = anchors and has_a_fair_sample(self._problem, self._margins[mode])
@@ -214,7 +223,8 @@ class PoissonReplica:
             counts, looseness, weight = self._run_period(plan, budget, start, own, observed[1:], completed)
         self._unobserved = self._complete_replicated(start, own)
         self._started = _sampled(start.shared)
-        self._has_passed |= budget.done >= len(self._block.values) > 0
+        if budget.done >= len(self._block.values) > 0:
+            self._passed_from = self._started
         weight *= SHARE_WEIGHT if plan.share < 1 else 1
         proposals, mass = self._propose(plan, start, counts, own, weight)
         if plan.share < 1 or anchor:
@@ -232,6 +242,11 @@ class PoissonReplica:
             spread=_distance(self._started, _sampled(counts), center.own_sums),
             moved=moved,
         )
+
+    def _bears_rounding(self) -> bool:
+        """With few slices, a single one's loss would show the rounding as progress."""
+        is_many = is_large(self._problem) and self._problem.shape[self._block.slice_mode] >= MANY_SLICES
+        return is_many and self._private and self._gain >= DISTINCT and self._lift == 1
 
     def _first_of_the_last(self, part: float) -> int:
         """The slice at which this part of the entries is left."""
@@ -354,6 +369,7 @@ class PoissonReplica:
                 center, rows[:slices], ILL_CONDITIONED_STEPS * self._private * self._is_ill_conditioned
             )
         groups = self._groups.sums(self._nulls - losses, rows)
+        self._gain = float((self._nulls - losses).sum() / (self._groups.activity(self._unit).sum() + TINY))
         return ProgressEstimate(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
 
     def _is_drowned(self, factors: list[Array]) -> bool:
@@ -459,7 +475,8 @@ class PoissonReplica:
         if final and self._scores_in_the_refit():
             *shared, last = center.shared
             shared.append(last if is_whole else last / exposure)
-            likelihood = self._kernel.scored(run, shared, self._problem.epsilon)
+            is_near = _distance(self._passed_from, _sampled(center.shared), center.own_sums) < NEAR
+            likelihood = self._kernel.scored(run, shared, self._problem.epsilon, narrows=drops and is_near)
             if budget.done == entries:
                 self._scored = center.with_own(own, self._block.slice_mode), likelihood
         else:
@@ -472,8 +489,8 @@ class PoissonReplica:
         """That takes the shared rows without their floor. After a whole pass, no entry rests on the floor."""
         return (
             self._private
-            and self._has_passed
-            and has_long_passes(self._problem)
+            and bool(self._passed_from)
+            and is_large(self._problem)
             and len(self._shared_modes) <= MOST_UNSCALED_MODES
             and kernel_can_score(self._problem, self._block)
             and not self._is_ill_conditioned

@@ -81,8 +81,6 @@ INLINE void soften_row(const struct state *s, const struct mode *m, int64_t at, 
 }
 ROW_SWEEP(soften)
 
-static int64_t rows_of(const struct state *s, int m) { return s->first_row[m + 1] - s->first_row[m]; }
-
 /* `seen`: each component's count in the next average, over that in the prior. The spring yields more for some
  * entries than for others, so a count that is merely larger would bend the column. `most` keeps it from
  * weighing more than the average does. Every mode has the same sums. */
@@ -144,4 +142,6 @@ static TARGET double entropy(const float *first, const float *second, int64_t le
     return sum(terms);
 }
 
-const struct kernel KERNEL = {visit, refit_and_score, likelihood, progress_estimate, hand_in, end_batch, entropy};
+const struct kernel KERNEL = {
+    visit, refit_and_score, likelihood, progress_estimate, hand_in, end_batch, pack_tables, spread_joint_counts, entropy,
+};

@@ -4,6 +4,7 @@
 #include "poisson.h"
 
 enum { RUN_ENTRIES = 2048 };
+enum { ENTRIES_A_TABLED_ROW = 8 }; /* With fewer, packing the tables would cost what they save. */
 
 int64_t poisson_most_lanes(void) {
 #ifdef __x86_64__
@@ -31,6 +32,7 @@ static void move_counts(const struct state *s, float *restrict from, float *rest
 }
 
 void spill(struct state *s) {
+    if (s->is_tabled) kernel_for(s->lanes)->spread_joint_counts(s);
     move_counts(s, s->counts, s->spilled);
     s->unspilled = 0;
 }
@@ -72,7 +74,12 @@ int64_t poisson_advance(struct state *s, int64_t entries) {
         if (s->counts) wanted = smaller(wanted, smaller(s->batch - s->in_batch, room_in_counts(s) + 1));
         struct sweep sweep = over_slices(s, visit, NULL, s->cursor, end_of_run(s, wanted));
         sweep.at_end = kernel->hand_in;
-        const int64_t copied = share_out(s, &sweep, sums), held = s->starts[sweep.end] - s->starts[s->cursor];
+        const int64_t held = s->starts[sweep.end] - s->starts[s->cursor];
+        s->is_tabled = s->tables && s->counts && held >= ENTRIES_A_TABLED_ROW * (s->joint_rows + rows_of(s, s->outer));
+        if (s->is_tabled) kernel->pack_tables(s);
+        const int copied = share_out(s, &sweep, sums);
+        if (s->is_tabled) kernel->spread_joint_counts(s);
+        s->is_tabled = 0;
         s->cursor = sweep.end;
         done += held;
         s->likelihood += sums[0];

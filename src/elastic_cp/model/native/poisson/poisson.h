@@ -5,6 +5,7 @@
 enum { MOST_MODES = 7, MOST_WIDTH = 320 }; /* The largest rank, and room for a search to split 64. */
 enum { MOST_THREADS = 32, THREAD_FLOATS = 1 << 18 }; /* With fewer floats, a thread costs more than it saves. */
 enum { RUN_ROWS = 512 }; /* Their sums may be taken in float32, since the runs' are added in float64. */
+enum { PLACES_BEYOND = 1024 }; /* Those of `buffered` entries. As in kernel.py. */
 enum value_type { UINT8, UINT16, FLOAT32, FLOAT64 };
 
 enum { STRIPES = 64, QUEUED = 16 };
@@ -47,6 +48,7 @@ struct state {
     int64_t most_inner;
     double tolerance, slice_floor, ridge;
     int64_t drop_negligible;
+    int64_t narrows; /* Whether a scored refit leaves out a row's slight entries. See narrow.h. */
 
     /* Shared rows. */
     float *rows;        /* The replica. */
@@ -59,6 +61,12 @@ struct state {
     double weight;      /* Of the running average: rises from 0 toward 1. */
     double memory, anchor, row_floor;
     double row_scale; /* The product of a cell's rows in the replica is this many times its probability. */
+
+    /* See tables.h. Without `tables` the rows are always read as they are. */
+    float *tables, *joint_counts;
+    uint32_t *places;
+    int64_t outer, joint_rows, joint_strides[MOST_MODES];
+    int64_t is_tabled, decoded_first, decoded_end; /* Of the sweep under way. */
 
     /* With `annealing`, the replica is the running average alone, smoothed and raised to a power. */
     int64_t annealing;
@@ -95,6 +103,13 @@ void restore_flags(unsigned flags);
 
 static inline int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
+static inline int64_t rows_of(const struct state *s, int m) { return s->first_row[m + 1] - s->first_row[m]; }
+
+/* Which of a mode's rows is in that product of the joint table. */
+static inline int64_t row_of_joint(const struct state *s, uint32_t joint, int m) {
+    return s->first_row[m] + joint / (uint32_t)s->joint_strides[m] % (uint32_t)rows_of(s, m);
+}
+
 void spill(struct state *);
 void poisson_unspill(struct state *);
 
@@ -107,6 +122,7 @@ static inline int64_t room_in_counts(const struct state *s) {
 struct kernel {
     work *visit, *refit_and_score, *likelihood, *progress_estimate;
     void (*hand_in)(struct state *), (*end_batch)(struct state *);
+    void (*pack_tables)(struct state *), (*spread_joint_counts)(struct state *);
     double (*entropy)(const float *first, const float *second, int64_t length);
 };
 

@@ -5,35 +5,23 @@
 #include <math.h>
 #include <string.h>
 
+#include "narrow.h"
 #include "poisson.h"
+#include "tables.h"
 #include "tally.h"
 #include "vector.h"
 
-enum { MOST_VECTORS = MOST_WIDTH / LANES, CACHE_LINE_FLOATS = 16 };
-
-enum { AHEAD = 64 };          /* Entries, whose rows are asked for. */
 enum { LONG_RUN = 8 };        /* As in kernel.py. */
 enum { EXACT_ENTRIES = 192 }; /* Fit the buffer at any width, and 255 * 128 of each sum to less than 2^24. */
 
 /* An entry below this part of its row changes no fit that could be measured. */
 static const float NEGLIGIBLE = 1e-4f;
+/* A narrowed row does without an entry that is below this part of it, and below that part of a count. */
+static const float SLIGHT = 1e-3f, SLIGHT_COUNT = 0.1f;
+/* Of a guessed row, the part that is spread evenly. */
+static const float DOUBT = 0.01f;
 /* Below 1, so that a row which one step would settle does not swing back and forth. */
 static const float OVERSHOOT = 0.8f;
-
-/* Runs a statement with `n` as a constant for the common ranks. */
-#define WITH_VECTORS(...)                                    \
-    switch (s->width / LANES) {                              \
-    case 1: { enum { n = 1 }; __VA_ARGS__; break; }          \
-    case 2: { enum { n = 2 }; __VA_ARGS__; break; }          \
-    case 3: { enum { n = 3 }; __VA_ARGS__; break; }          \
-    case 4: { enum { n = 4 }; __VA_ARGS__; break; }          \
-    case 6: { enum { n = 6 }; __VA_ARGS__; break; }          \
-    case 8: { enum { n = 8 }; __VA_ARGS__; break; }          \
-    default: { const int64_t n = s->width / LANES; __VA_ARGS__; } \
-    }
-
-/* A loop over entries has a function to itself, and so all the registers. */
-#define APART static TARGET __attribute__((noinline))
 
 INLINE int64_t index_at(const void *indices, int wide, int64_t place) {
     return wide ? ((const uint32_t *)indices)[place] : ((const uint16_t *)indices)[place];
@@ -58,11 +46,6 @@ INLINE void read_amounts(const struct state *s, int64_t first, int64_t count, fl
         for (int64_t e = 0; e < count; e++) amounts[e] = value_at(s, first + e) * scale;
     }
     *(vector *)(amounts + count) = splat(0);
-}
-
-/* For a mode whose rows outgrow the level-2 cache. */
-INLINE void prefetch(const vector *row, int64_t n) {
-    for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(row + v, 0, 2);
 }
 
 INLINE vector *first_of_mode(const struct state *s, float *rows, int mode) {
@@ -183,9 +166,20 @@ INLINE void multiply(const struct state *s, int64_t first, int64_t count, int64_
 
 /* Buffers the values of some entries, and the products of their shared rows. Entries are then taken LANES
  * at a time: those past the end have no amount, so their stale products count for nothing. */
-APART void gather(const struct state *s, int64_t first, int64_t count) {
+APART void gather_rows(const struct state *s, int64_t first, int64_t count) {
     read_amounts(s, first, count, 1 / s->unit);
     WITH_VECTORS(multiply(s, first, count, n))
+}
+
+APART void gather_tables(struct state *s, int64_t first, int64_t count, vector *sums) {
+    read_amounts(s, first, count, 1 / s->unit);
+    if (sums) WITH_VECTORS(multiply_tables(s, first, count, sums, n))
+    else WITH_VECTORS(multiply_tables(s, first, count, NULL, n))
+}
+
+INLINE void gather(struct state *s, int64_t first, int64_t count) {
+    if (s->is_tabled) gather_tables(s, first, count, NULL);
+    else gather_rows(s, first, count);
 }
 
 /* The model at LANES buffered entries. */
@@ -199,14 +193,11 @@ INLINE vector predict(const vector *products, const vector *own, int64_t n) {
     return sum_each(terms);
 }
 
-/* Each buffered value over the model there. The guards keep a ratio finite. */
 INLINE void find_ratios(const struct state *s, int64_t count, const vector *own, int64_t n) {
     const vector *products = (const vector *)s->products, *amounts = (const vector *)s->amounts;
     vector *ratios = (vector *)s->ratios;
-    for (int64_t group = 0; group * LANES < count; group++) {
-        vector guard = amounts[group] * 1e-30f + 1e-37f;
-        ratios[group] = amounts[group] / (predict(products + group * LANES * n, own, n) + guard);
-    }
+    for (int64_t group = 0; group * LANES < count; group++)
+        ratios[group] = ratios_of(amounts[group], predict(products + group * LANES * n, own, n));
 }
 
 INLINE void add_growth(const struct state *s, int64_t count, vector *growth, int64_t n) {
@@ -250,6 +241,7 @@ INLINE void add_counts(struct state *s, int64_t first, int64_t count, const vect
 
 INLINE void add_parts(struct state *s, int64_t first, int64_t count, const vector *own, int64_t n) {
     if (s->tally) add_counts(s, first, count, own, n, s->modes, s->wide_indices, 1);
+    else if (s->is_tabled) add_to_tables(s, first, count, own, n);
     else if (s->long_runs) add_runs(s, first, count, own, n);
     else if (s->modes == 3 && !s->wide_indices) add_counts(s, first, count, own, n, 3, 0, 0);
     else if (s->modes == 4 && !s->wide_indices) add_counts(s, first, count, own, n, 4, 0, 0);
@@ -263,12 +255,6 @@ APART void scatter(struct state *s, int64_t first, int64_t count, const vector *
     WITH_VECTORS(add_parts(s, first, count, own, n))
     if (s->tally && s->unspilled > APART_ENTRIES) hand_in(s);
     if (!s->tally && room_in_counts(s) < 0) spill(s);
-}
-
-INLINE float total(const vector *row, int64_t n) {
-    vector lanes = splat(0);
-    EACH(v) lanes += row[v];
-    return sum(lanes);
 }
 
 /* A slice is fitted in its observed counts. The model at its entries is made of those over `observed`. */
@@ -294,12 +280,18 @@ INLINE void read_own_row(const struct state *s, int64_t slice, vector *own, int6
     EACH(v) own[v] *= ((const vector *)s->exposure)[v];
 }
 
+/* In counts, for a row of this `mass`. */
+INLINE vector without_negligible(const struct state *s, vector entries, float mass) {
+    const vector least = splat(s->drop_negligible ? mass * NEGLIGIBLE : 0);
+    return (vector)((mask)(entries * (float)s->unit) & ~(entries < least));
+}
+
 INLINE void write_own_row(const struct state *s, int64_t slice, const vector *own, int64_t n) {
     if (!s->slice_counts) return;
     float *row = s->slice_counts + slice * s->rank;
     vector padded[MOST_VECTORS], *out = s->rank == n * LANES ? (vector *)row : padded;
-    vector least = splat(s->drop_negligible ? total(own, n) * NEGLIGIBLE : 0);
-    EACH(v) out[v] = (vector)((mask)(own[v] * (float)s->unit) & ~(own[v] < least));
+    const float mass = total(own, n);
+    EACH(v) out[v] = without_negligible(s, own[v], mass);
     if (out == padded) memcpy(row, padded, s->rank * sizeof(float));
 }
 
@@ -336,24 +328,41 @@ INLINE float stride(const vector *row, const vector *growth, const vector *last_
     return steps > 1 ? steps : 1;
 }
 
-/* Takes EM steps on a slice's row until it settles. `before` is the row before the last step. Both are left at
- * full exposure. */
-INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *before, int64_t n) {
-    const int64_t first = s->starts[slice], end = s->starts[slice + 1];
+/* Replaces an even row by the sum of the slice's products, which spares about one step. It gathers them. */
+INLINE int guess_row(struct state *s, int64_t first, int64_t count, vector *own, int64_t n) {
+    if (!s->is_tabled || count > s->buffered || s->most_inner < 2) return 0;
     const vector *exposure = (const vector *)s->exposure;
+    vector apart = splat(0), sums[MOST_VECTORS], mass = splat(0);
+    EACH(v) apart += (vector)((mask)magnitude(own[v] - own[0][0]) & (exposure[v] > 0));
+    if (sum(apart) != 0) return 0;
+    gather_tables(s, first, count, sums);
+    for (int64_t e = 0; e < count; e += LANES) mass += *(const vector *)(s->amounts + e);
+    const float scale = (1 - DOUBT) / (total(sums, n) + 1e-30f), all = sum(mass);
+    EACH(v) own[v] = (vector)((mask)((sums[v] * scale + DOUBT / s->rank) * all) & (exposure[v] > 0));
+    return 1;
+}
+
+enum products { UNGATHERED, GATHERED, NARROWED };
+
+/* Takes EM steps on a slice's row until it settles. `before` is the row before the last step. Both are left at
+ * full exposure. Lanes without `exposure` are padding, and stay at zero. */
+INLINE void settle_row(struct state *s, int64_t slice, enum products products, const vector *exposure, vector *own,
+                       vector *before, int64_t n) {
+    const int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector growth[MOST_VECTORS], last_row[MOST_VECTORS], last_growth[MOST_VECTORS];
-    read_own_row(s, slice, own, n);
     const vector *observed = observed_of(s, slice);
     vector lifts[MOST_VECTORS], exposed[MOST_VECTORS];
     EACH(v) lifts[v] = splat(1);
     if (observed) EACH(v) own[v] *= observed[v], lifts[v] /= observed[v];
     EACH(v) before[v] = last_row[v] = last_growth[v] = own[v];
     for (int step = 0; step < s->most_inner; step++) {
-        /* Padding has no exposure, and stays at zero. */
         EACH(v) before[v] = larger((vector)((mask)splat(1e-12f) & (exposure[v] > 0)), own[v]);
         EACH(v) exposed[v] = before[v];
         if (observed) EACH(v) exposed[v] *= lifts[v];
-        find_growth(s, first, end, step > 0, exposed, growth, n);
+#if LANES >= NARROW
+        if (products == NARROWED) growth[0] = narrow_growth(s, end - first, exposed[0]);
+#endif
+        if (products != NARROWED) find_growth(s, first, end, products == GATHERED || step > 0, exposed, growth, n);
         if (observed) EACH(v) growth[v] *= lifts[v];
         vector change = splat(0);
         EACH(v) {
@@ -382,6 +391,12 @@ INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *bef
     if (observed) EACH(v) own[v] *= lifts[v], before[v] *= lifts[v];
 }
 
+INLINE void fit_own_row(struct state *s, int64_t slice, vector *own, vector *before, int64_t n) {
+    read_own_row(s, slice, own, n);
+    const int is_gathered = guess_row(s, s->starts[slice], s->starts[slice + 1] - s->starts[slice], own, n);
+    settle_row(s, slice, is_gathered ? GATHERED : UNGATHERED, (const vector *)s->exposure, own, before, n);
+}
+
 INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
     vector own[MOST_VECTORS], before[MOST_VECTORS];
@@ -404,27 +419,33 @@ INLINE void visit_slice(struct state *s, int64_t slice, int64_t n) {
 
 /* The sum of value * log(model + guard) over a slice, with its row as it is. The values are small integers,
  * so that their products with the exponents are exact, and only the mantissas' logarithms are rounded. */
-INLINE double slice_likelihood(struct state *s, int64_t slice, float guard, int gathered, int64_t n) {
+INLINE double row_likelihood(struct state *s, int64_t slice, const vector *own, float guard, enum products kind,
+                             int64_t n) {
     int64_t first = s->starts[slice], end = s->starts[slice + 1];
-    vector own[MOST_VECTORS];
-    load_own_row(s, slice, own, n);
-    gathered &= end - first <= s->buffered;
+    const int gathered = kind != UNGATHERED && end - first <= s->buffered;
+    const int64_t vectors = kind == NARROWED ? NARROW : LANES * n; /* For LANES entries. */
     double likelihood = 0;
     for (int64_t piece = first; piece < end; piece += EXACT_ENTRIES) {
         int64_t count = smaller(end - piece, EXACT_ENTRIES);
-        const vector *products = (const vector *)s->products + (gathered ? (piece - first) * n : 0);
+        const vector *products = (const vector *)s->products + (gathered ? (piece - first) / LANES * vectors : 0);
         if (!gathered) gather(s, piece, count);
         read_amounts(s, piece, count, 1);
         vector doublings = splat(0), rest = splat(0), exponent;
-        for (int64_t e = 0; e < count; e += LANES) {
+        for (int64_t e = 0; e < count; e += LANES, products += vectors) {
             const vector amounts = *(const vector *)(s->amounts + e);
-            const vector model = predict(products + e * n, own, n) + guard;
+            const vector model = (kind == NARROWED ? narrow_model(products, own[0]) : predict(products, own, n)) + guard;
             rest += amounts * (log_of_mantissa(model, &exponent) + 0 * model); /* An overflow gives NaN. */
             doublings += amounts * exponent;
         }
         likelihood += sum(doublings) * M_LN2 + sum(rest);
     }
     return likelihood;
+}
+
+INLINE double slice_likelihood(struct state *s, int64_t slice, float guard, int gathered, int64_t n) {
+    vector own[MOST_VECTORS];
+    load_own_row(s, slice, own, n);
+    return row_likelihood(s, slice, own, guard, gathered ? GATHERED : UNGATHERED, n);
 }
 
 /* Fits a slice's row, and returns its loss in mean values: the row's sum and its ridge penalty, less the sum
@@ -466,8 +487,37 @@ static TARGET void likelihood(struct state *s, const void *details, int64_t firs
     }
 }
 
+#if LANES >= NARROW
+/* As `refit_slice`, unless the row has too many components. */
+INLINE int refit_narrowed(struct state *s, int64_t slice, double *likelihood, int64_t n) {
+    const int64_t first = s->starts[slice], count = s->starts[slice + 1] - first;
+    if (!s->narrows || count > s->buffered) return 0;
+    vector whole[MOST_VECTORS], own = splat(0), before;
+    chosen components;
+    read_own_row(s, slice, whole, n);
+    const float least = lesser(splat(SLIGHT * total(whole, n)), splat(SLIGHT_COUNT / s->unit))[0];
+    const int live = choose(whole, least, &components, n);
+    if (!live || live > NARROW) return 0;
+    EACH(v) own = picked(own, whole[v], components.lanes, v, 0);
+    gather_rows(s, first, count);
+    narrow_products(s, count, components.lanes, n);
+    const vector exposure = own;
+    settle_row(s, slice, NARROWED, &exposure, &own, &before, 1);
+    own = without_negligible(s, own, sum(own));
+    float *row = s->slice_counts + slice * s->rank;
+    memset(row, 0, s->rank * sizeof(float));
+    for (int r = 0; r < live; r++) row[components.each[r]] = own[r];
+    *likelihood = row_likelihood(s, slice, &own, s->guard, NARROWED, 1);
+    return 1;
+}
+#endif
+
 /* Scores a row that has just been fitted in place, while its products are in the buffer. */
 INLINE double refit_slice(struct state *s, int64_t slice, int64_t n) {
+#if LANES >= NARROW
+    double likelihood;
+    if (refit_narrowed(s, slice, &likelihood, n)) return likelihood;
+#endif
     vector own[MOST_VECTORS], before[MOST_VECTORS];
     fit_own_row(s, slice, own, before, n);
     write_own_row(s, slice, own, n);

@@ -1,6 +1,6 @@
 /* Vectors of LANES floats. The including file defines LANES, TARGET and the shuffles' index lists. */
 #pragma once
-#include <stdint.h>
+#include "poisson.h"
 #if LANES > 4
 #include <immintrin.h>
 #endif
@@ -127,3 +127,46 @@ INLINE float sum(vector v) {
     return add_floats(v, v)[0];
 #endif
 }
+
+enum { MOST_VECTORS = MOST_WIDTH / LANES, CACHE_LINE_FLOATS = 16 };
+
+enum { AHEAD = 64 }; /* Entries, whose rows are asked for. */
+
+/* Runs a statement with `n` as a constant for the common ranks. */
+#define WITH_VECTORS(...)                                    \
+    switch (s->width / LANES) {                              \
+    case 1: { enum { n = 1 }; __VA_ARGS__; break; }          \
+    case 2: { enum { n = 2 }; __VA_ARGS__; break; }          \
+    case 3: { enum { n = 3 }; __VA_ARGS__; break; }          \
+    case 4: { enum { n = 4 }; __VA_ARGS__; break; }          \
+    case 6: { enum { n = 6 }; __VA_ARGS__; break; }          \
+    case 8: { enum { n = 8 }; __VA_ARGS__; break; }          \
+    default: { const int64_t n = s->width / LANES; __VA_ARGS__; } \
+    }
+
+/* A loop over entries has a function to itself, and so all the registers. */
+#define APART static TARGET __attribute__((noinline))
+
+/* For a mode whose rows outgrow the level-2 cache. */
+INLINE void prefetch(const vector *row, int64_t n) {
+    for (int64_t v = 0; v < n; v += CACHE_LINE_FLOATS / LANES) __builtin_prefetch(row + v, 0, 2);
+}
+
+INLINE float total(const vector *row, int64_t n) {
+    vector lanes = splat(0);
+    EACH(v) lanes += row[v];
+    return sum(lanes);
+}
+
+/* Each value over the model there. The guards keep a ratio finite. */
+INLINE vector ratios_of(vector amounts, vector model) { return amounts / (model + (amounts * 1e-30f + 1e-37f)); }
+
+#if LANES > 4
+INLINE uint32_t bits_above(vector a, float least) {
+#if LANES == 16
+    return _mm512_cmp_ps_mask(a, splat(least), _CMP_GT_OQ);
+#else
+    return _mm256_movemask_ps(_mm256_cmp_ps(a, splat(least), _CMP_GT_OQ));
+#endif
+}
+#endif
