@@ -147,7 +147,7 @@ def both_tables(
             for own, axis in ((first, "station"), (second, "fare"))
         )
     finer = compare(first, tables=TABLES, **period)
-    return [finer, compare(second, tables=TABLES, finer=finer, **period)]
+    return [finer, compare(second, tables=TABLES, finer=lambda: finer, **period)]
 
 
 def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:

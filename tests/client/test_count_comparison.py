@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.changes.comparison import compare
 from elastic_cp.client.changes.period import CannotTell, Counts, Period
+from elastic_cp.client.changes.variation import pooled
 
 MONDAY = datetime.date(2025, 3, 3)
 STATIONS = 60_000 / np.arange(1, 41)
@@ -159,27 +160,29 @@ def test_few_labels_vary_as_a_finer_modes_do_while_there_is_one_earlier_week():
         rates = np.outer(STATIONS, [6, 3, 1])[..., None] * random.lognormal(0, 0.04, (40, 3, 2))
         cells = random.poisson(rates[..., None] * SHAPE).reshape(40, 3, 14).astype(float)
         stations, total = compare(counts_of(cells.sum(axis=1))), counts_of(cells.sum(axis=(0, 1))[None])
-        one, other = compare(total).total, compare(total, finer=stations).total
+        one, other = compare(total).total, compare(total, finer=lambda own=stations: own).total
         alone += not one.low < 0 < one.high
         beside += not other.low < 0 < other.high
         assert not other.listed
     assert alone >= 10 and beside <= 1
     cells[:, 2, 7:] *= 0.7
-    assert listed(compare(counts_of(cells.sum(axis=0)), finer=stations)) == {2}
+    assert listed(compare(counts_of(cells.sum(axis=0)), finer=lambda: stations)) == {2}
 
 
 def test_beside_a_steady_finer_mode_most_of_a_few_labels_may_have_changed():
     stations, fares = compare(counts_of(sums_of(STATIONS, 2))), sums_of([13_000] * 3, 2, [1.8, 1, 1.2])
-    assert 0 in listed(compare(counts_of(fares), finer=stations))
+    assert 0 in listed(compare(counts_of(fares), finer=lambda: stations))
 
 
 @pytest.mark.parametrize("weeks", [2, 3, 4])
 def test_few_weeks_list_no_move_such_as_fares_make_in_any_week(weeks):
     stations = compare(counts_of(sums_of(STATIONS, weeks)))
     ordinary = sums_of(10 * FARES, weeks, [1.02, 0.98, 1, 1])
-    found = compare(counts_of(ordinary), finer=stations)
+    found = compare(counts_of(ordinary), finer=lambda: stations)
     assert not (listed(found) or found.total.listed)
-    assert listed(compare(counts_of(sums_of(10 * FARES, weeks, [1, 0.85, 1, 1])), finer=stations)) == {1}
+    assert listed(
+        compare(counts_of(sums_of(10 * FARES, weeks, [1, 0.85, 1, 1])), finer=lambda: stations)
+    ) == {1}
 
 
 @pytest.mark.parametrize("weeks", [2, 8])
@@ -226,3 +229,13 @@ def test_periods_without_dates_are_compared_whole():
     sums = sums_of(STATIONS, 2, changed(40, {1: 0.8})).reshape(40, 2, 7).sum(axis=2)
     earlier, later = (Counts(Period(), range(40), sums[:, [week]]) for week in range(2))
     assert listed(compare(later, [earlier])) == {1}
+
+
+@pytest.mark.parametrize(("excess", "power"), [(0.0, 1.0), (3.0, 0.0), (0.5, 0.5), (2.0, 1.0)])
+def test_a_pool_finds_a_planted_dispersion_beside_outliers(excess, power):
+    random, sizes = np.random.default_rng(0), np.geomspace(64, 127, 15_000)
+    squares = (1 + excess * (sizes / 64) ** power) * random.chisquare(6, len(sizes)) / 6
+    squares[::100] *= 1000
+    pool = pooled(squares, np.full(len(sizes), 6), sizes)
+    assert pool.at(sizes)[0] == pytest.approx(1 + excess * (sizes / 64) ** power, rel=0.06)
+    assert pool.freedom == pytest.approx([0.99 * 6 * len(sizes)], rel=0.005)

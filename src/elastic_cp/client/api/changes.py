@@ -129,7 +129,7 @@ def _by_time(result: Result, found: Counted, by: str) -> Comparison:
         labels = [numbering_of(result, by).label(place, time_of(result, by)) for place in labels]
     counts, *earlier = sides.counts(labels, sums, observed, found.worth)
     return compare(
-        counts, earlier, since=sides.since, until=sides.until, tables=found.tables, finer=found.finest
+        counts, earlier, since=sides.since, until=sides.until, tables=found.tables, finer=lambda: found.finest
     )
 
 

@@ -1,6 +1,6 @@
 """The comparison of a period's observed counts with those of the weeks before. See docs/comparing.md."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import date
 from typing import Any, NamedTuple
@@ -60,7 +60,7 @@ def compare(
     since: date | None = None,
     until: date | None = None,
     tables: int = 1,
-    finer: Comparison | None = None,
+    finer: Callable[[], Comparison | None] = lambda: None,
 ) -> Comparison:
     """The newest week of `counts`, or `since` to `until`, against the weeks before it.
 
@@ -74,9 +74,9 @@ def compare(
     if labels and not isinstance(counts.squares, np.ndarray):
         weeks = with_true_worth(weeks)
     least = None
-    if finer and len(weeks.sums) <= ENOUGH_WEEKS:
-        dispersion = finer.noise[0] / (np.ones((1, 1)) if weeks.worth is None else weeks.worth)
-        least = Variation(dispersion, dispersion**2 / finer.noise[1])
+    if len(weeks.sums) <= ENOUGH_WEEKS and (known := finer()):
+        dispersion = known.noise[0] / (np.ones((1, 1)) if weeks.worth is None else weeks.worth)
+        least = Variation(dispersion, dispersion**2 / known.noise[1])
     are_days = bool(after_dates) and bool((weeks.sums.any(axis=0).sum(axis=-1) <= 1).all())
     if not labels or not (found := judge(weeks, least=least, of_weeks=not are_days)).pair.weeks.any():
         raise CannotTell("outages leave no day that both periods observed; compare with another week")

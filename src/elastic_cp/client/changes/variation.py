@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from elastic_cp import libraries
 from elastic_cp.model.block import Array
 
 TELLING = 10
@@ -96,7 +97,9 @@ class Pool(NamedTuple):
 def pooled(squares: Array, freedom: Array, sizes: Array, *, may_grow: bool = True) -> Pool:
     """From each label's mean square of deviates. Outliers are left out, since they may be real changes."""
     rows = np.flatnonzero((freedom > 0) & (sizes > 0))
-    squares, freedom, sizes = (each.ravel()[rows] for each in (squares, freedom, sizes))
+    squares, freedom, sizes = (
+        each.ravel()[rows].astype(np.float64, copy=False) for each in (squares, freedom, sizes)
+    )
     powers = _POWERS if may_grow else _POWERS[:1]
     found = [_of_a_class(squares[own], freedom[own], sizes[own], powers) for own in _classes(sizes, freedom)]
     return Pool(*np.reshape(found, (-1, 4)).T)
@@ -138,19 +141,20 @@ def _of_a_class(squares: Array, freedom: Array, sizes: Array, powers: Array) -> 
     The excess starts from the lower quartile, and grows until it has taken in all but the outliers.
     """
 
+    spread, least = 2 / (9 * freedom), max(sizes.min(), TINY)
+
     def quantile(deviate: float) -> Array:
         """Of a mean square (Wilson and Hilferty, 1931)."""
-        return np.asarray((1 - 2 / (9 * freedom) + deviate * np.sqrt(2 / (9 * freedom))) ** 3)
+        root = 1 - spread + deviate * np.sqrt(spread)
+        return np.asarray(root * root * root)
 
-    least, most = max(sizes.min(), TINY), quantile(_OUTLIER)
-    shapes = (sizes / least) ** powers[:, None]
-    excess = np.quantile((squares / quantile(-_QUARTILE) - 1) / shapes, 0.25, axis=1).clip(0)
-    for _ in range(12):
-        dispersion = 1 + excess[:, None] * shapes
-        is_kept = squares <= most * dispersion
-        weights = is_kept * freedom * shapes / dispersion**2
-        excess = ((weights * (squares - 1)).sum(axis=1) / ((weights * shapes).sum(axis=1) + TINY)).clip(0)
-    dispersion = 1 + excess[:, None] * shapes
-    misfit = (np.minimum(squares / dispersion, most) + np.log(dispersion)) @ freedom
-    best = np.flatnonzero(misfit <= misfit.min() + 1)[-1]
-    return least, excess[best], powers[best], max(freedom[is_kept[best]].sum(), 1)
+    most, shapes = quantile(_OUTLIER), np.exp(np.log(sizes / least) * powers[:, None])
+    rank, part = divmod((len(sizes) - 1) / 4, 1)
+    ordered = np.sort((squares / quantile(-_QUARTILE) - 1) / shapes)[:, int(rank) : int(rank) + 2]
+    found = np.zeros((len(powers), 3))
+    found[:, 0] = (ordered[:, 0] + part * (ordered[:, -1] - ordered[:, 0])).clip(0)
+    for own, out in zip(shapes, found, strict=True):
+        library = libraries.load("client", "dispersion")
+        libraries.call(library, "dispersion_fit", squares, freedom, most, own, len(own), out)
+    best = np.flatnonzero(found[:, 1] <= found[:, 1].min() + 1)[-1]
+    return least, found[best, 0], powers[best], max(found[best, 2], 1)

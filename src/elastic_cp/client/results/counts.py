@@ -68,12 +68,12 @@ class Counted:
         labels: Sequence[object]
         by = by if by is None or by in self.modes else f"%{by.removeprefix('%')}"
         if by and by == self._longest:
-            return (tables is None and self.finest) or self._by_labels(by, tables, None)
+            return (tables is None and self.finest) or self._by_labels(by, tables)
         if by and by in self.modes:
-            return self._by_labels(by, tables, self.finest)
+            return self._by_labels(by, tables)
         if by == COMPONENT:
             sums, variances, observed, *_ = self.divided
-            return self._compared(range(len(sums)), sums, observed, variances, tables, self.finest)
+            return self._compared(range(len(sums)), sums, observed, variances, tables)
         if by == HOUR_OF_DAY and HOUR in sides.sums.labels:
             labels, (sums, observed) = sides.sums.labels[HOUR].to_list(), sides.summed(HOUR)
         elif by == WEEKDAY and sides.since:
@@ -83,9 +83,7 @@ class Counted:
             labels, (sums, observed) = [None], sides.summed(None)
         else:
             raise CannotTell(f"the result has no sums by {by[1:]} on both sides; give the input")
-        return self._compared(
-            labels, sums, np.broadcast_to(observed, sums.shape), squares, tables, self.finest
-        )
+        return self._compared(labels, sums, np.broadcast_to(observed, sums.shape), squares, tables)
 
     def _compared(
         self,
@@ -94,11 +92,14 @@ class Counted:
         observed: Array,
         squares: Array | float | None,
         tables: int | None,
-        finer: Comparison | None,
         mode: str | None = None,
     ) -> Comparison:
         counts, *earlier = self.sides.counts(labels, sums, observed, squares, mode)
         since, until = self.sides.since, self.sides.until
+
+        def finer() -> Comparison | None:
+            return None if mode and mode == self._longest else self.finest
+
         return compare(counts, earlier, since=since, until=until, tables=tables or self.tables, finer=finer)
 
     @functools.cached_property
@@ -106,17 +107,17 @@ class Counted:
         """By the mode with most labels, whose variation the others borrow while weeks are few."""
         if self._longest:
             with contextlib.suppress(CannotTell):
-                return self._by_labels(self._longest, None, None)
+                return self._by_labels(self._longest, None)
         return None
 
     @property
     def _longest(self) -> str | None:
         return max(self.modes, key=self.sides.sums.sizes.__getitem__, default=None)
 
-    def _by_labels(self, mode: str, tables: int | None, finer: Comparison | None) -> Comparison:
+    def _by_labels(self, mode: str, tables: int | None) -> Comparison:
         sums, observed = self.sides.summed(mode)
         return self._compared(
-            self.sides.sums.labels[mode].to_list(), sums, observed, self.worth, tables, finer, mode
+            self.sides.sums.labels[mode].to_list(), sums, observed, self.worth, tables, mode
         )
 
     @functools.cached_property

@@ -61,7 +61,13 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
         columns[SUM] = as_arrow(values if values.dtype.kind == "f" else values.astype(np.int64))
         columns[UNKNOWN] = as_arrow(unknown[is_listed])
         with written(folder / f"part-{number:06d}.parquet") as file:
-            pq.write_table(pa.table(columns, metadata=facts), file, len(values) or None, compression="zstd")
+            pq.write_table(
+                pa.table(columns, metadata=facts),
+                file,
+                len(values) or None,
+                compression="zstd",
+                write_statistics=False,
+            )
 
 
 def read_sums(result: Path, whose: str) -> Sums | None:

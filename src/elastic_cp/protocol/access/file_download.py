@@ -5,6 +5,7 @@ It has no time limit. The network notices a dead path, a holder its hung disk, a
 
 import asyncio
 import math
+import weakref
 from collections.abc import Iterable
 from functools import partial
 
@@ -17,7 +18,7 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Folder
-from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Get
@@ -25,10 +26,27 @@ from elastic_cp.tensor.factor_files import EarlierRows
 
 INVENTORY_TIMEOUT_S = 5.0
 _PAUSE_S = 0.25
+_LISTING_LASTS_S = 2.0
 
 
 class ExportStalled(ElasticError):
     """No copy of some file that the export needs can be reached."""
+
+
+class _Listing:
+    def __init__(self) -> None:
+        self.asking, self.members, self.at = asyncio.Lock(), list[Member](), -math.inf
+
+
+_listings = weakref.WeakKeyDictionary[Control, _Listing]()
+
+
+async def lately_alive(control: Control) -> list[Member]:
+    """For a first try. An export's many downloads share one listing, which is large on a large cluster."""
+    async with (listing := _listings.setdefault(control, _Listing())).asking:
+        if now() - listing.at > _LISTING_LASTS_S:
+            listing.members, listing.at = await control.alive(), now()
+        return listing.members
 
 
 async def warm_rows(control: Control, record: JobRecord, patience: Patience) -> dict[str, EarlierRows]:
@@ -55,7 +73,8 @@ async def fetch(
                 return data
         return None
 
-    holders = [member for member in await alive() if member.id in stored.holders]
+    members = await patience.with_ledger(partial(lately_alive, control))
+    holders = [member for member in members if member.id in stored.holders]
     has_searched = False
     while (data := await from_any(holders)) is None:
         await patience.with_ledger(partial(control.job, job))  # Raises if it has been deleted.

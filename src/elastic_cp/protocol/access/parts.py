@@ -8,6 +8,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.file_download import lately_alive
 from elastic_cp.protocol.access.shard_renderer import Column, Render
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Layout, Norms
@@ -57,7 +58,7 @@ class Parts:
 
     async def as_recorded(self) -> Inventory:
         """The holders that made the files durable. Asking who has them now would wait for every node."""
-        members, roster = await both(self._control.alive(), self._control.registry.roster())
+        members, roster = await both(lately_alive(self._control), self._control.registry.roster())
         alive = {member.id: member for member in members}
         return Inventory(
             {
