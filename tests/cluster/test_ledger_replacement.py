@@ -2,6 +2,8 @@
 
 import contextlib
 import shutil
+import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -13,6 +15,7 @@ import uvloop
 from elastic_cp import Cluster, generate, replace_ledger_host
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.ledger.etcd_ledger import serves
+from elastic_cp.cluster.ledger.gateway import Gateway
 from elastic_cp.cluster.ledger.replacements import Replacement, decode, encode
 from elastic_cp.cluster.setup import init
 from elastic_cp.errors import ElasticError, InputError
@@ -217,3 +220,18 @@ def test_a_mistyped_name_gives_way_while_the_old_host_serves_on(tmp_path):
         assert old.process.wait(60) and "has been replaced" in old.log()
         second.kill()
         assert count_up(machines) == 1
+
+
+def test_a_caller_that_kept_to_the_last_host_outlives_a_shorter_list():
+    async def call():
+        hosts = [f"127.0.0.1:{unused.getsockname()[1]}"] * 4
+        gateway = Gateway(hosts, ssl.create_default_context())
+        gateway.pass_over(2)
+        hosts.pop()
+        for attempt in (gateway.post_patiently("kv/range", {}), gateway.post_to(3, "kv/range", {})):
+            with pytest.raises(LedgerUnavailable):
+                await attempt
+
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        uvloop.run(call())

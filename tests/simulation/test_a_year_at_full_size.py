@@ -74,11 +74,13 @@ class Leader:
             {},
             None,
         )
-        self.writer = SimpleNamespace(record=JobRecord(id="job", submitted_at=0, spec=self.spec))
+        self.writer = SimpleNamespace(
+            record=JobRecord(id="job", submitted_at=0, spec=self.spec), uncommitted=None
+        )
         self.cluster = SimpleNamespace(
             members=SimpleNamespace(known=lambda: NODES),
-            allocation=SimpleNamespace(lessons=lambda _: Lessons()),
-            host=SimpleNamespace(threads=SimpleNamespace(quick=self._aside, compute=self._aside)),
+            allocation=SimpleNamespace(lessons=lambda _: Lessons(), has_stalled_on_a_share=lambda _: True),
+            host=SimpleNamespace(me=None, threads=SimpleNamespace(quick=self._aside, compute=self._aside)),
         )
         by_id = {node.id: node for node in NODES}
         named = (each for own in files for each in own.named())

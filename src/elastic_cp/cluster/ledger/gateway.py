@@ -94,7 +94,8 @@ class Gateway:
         While none comes, the next member is asked too. A paused member never answers, and until etcd has
         replaced a paused leader, the others lose what they are asked and say nothing.
         """
-        body, count = msgspec.json.encode(request), len(self._addresses)
+        addresses = tuple(self._addresses)  # A replacement may shorten the list meanwhile.
+        body, count = msgspec.json.encode(request), len(addresses)
         turns = [(start + attempt) % count for attempt in range(ROUNDS * count)]
         turns = [member for member in turns if member not in without]
         attempts: dict[asyncio.Future[Any], tuple[int, float]] = {}
@@ -102,7 +103,7 @@ class Gateway:
         try:
             while turns or attempts:
                 if turns:
-                    posting = self._post_once(self._addresses[member := turns.pop(0)], path, body)
+                    posting = self._post_once(addresses[member := turns.pop(0)], path, body)
                     attempts[asyncio.ensure_future(posting)] = member, now()
                 wait_s = min(max(HEDGE_AFTER_S, 2 * self._took_s), LATEST_HEDGE_S) if turns else None
                 if wait_s and any(turns[0] == asked for asked, _ in attempts.values()):
@@ -117,7 +118,7 @@ class Gateway:
                     except _FAILURES as error:
                         self.on_silence(0.0)
                         in_doubt |= not isinstance(error, NotSent)
-                        failures[member] = f"{self._addresses[member]}: {_cause(error)}"
+                        failures[member] = f"{addresses[member]}: {_cause(error)}"
                     else:
                         in_doubt, took_s = in_doubt or bool(attempts), now() - began
                         if is_refusal and is_refusal(answer):
@@ -132,12 +133,14 @@ class Gateway:
     async def post_patiently(self, path: str, request: dict[str, Any]) -> Any:
         """One attempt. After a failure, the next goes to another member."""
         try:
-            return await self.post_to(member := self._preferred, path, request)
+            return await self.post_to(member := self._preferred % len(self), path, request)
         except LedgerUnavailable:
             self.pass_over(member)
             raise
 
     async def post_to(self, member: int, path: str, request: dict[str, Any]) -> Any:
+        if member >= len(self):
+            raise LedgerUnavailable("the ledger's hosts have changed")
         address, began = self._addresses[member], now()
         try:
             return await self._post_once(address, path, msgspec.json.encode(request))
