@@ -6,6 +6,8 @@ from datetime import date
 import pytest
 
 from elastic_cp.protocol.changes.refresh import Refresh
+from elastic_cp.protocol.changes.rewriter import Rewriting
+from elastic_cp.protocol.load import grid_choice
 from tests.simulation import users
 from tests.simulation.__main__ import run_seed
 from tests.simulation.checkers import Violation
@@ -135,3 +137,25 @@ def test_a_result_that_does_not_wait_for_the_commit_is_caught(plant):
 
     with pytest.raises(Violation, match="has a result, and its add is not confirmed"):
         play(wait_for_slow_disks)
+
+
+def test_the_rows_that_a_node_still_has_of_the_add_are_not_taken_for_the_fits(plant):
+    """As on one that was away when the add's last epoch wrote them."""
+    resumed = []
+
+    @plant(Rewriting, "rewrite")
+    async def keeping(rewrite, own, request):
+        left = dict(own._drafts.by_block)
+        reply = await rewrite(own, request)
+        own._drafts.by_block.update(left)
+        return reply
+
+    @plant(grid_choice, "resume")
+    def noted(resume, view, inputs):
+        resumed.append(resume(view, inputs))
+
+    async def story(world, taps):
+        await finished(world, await refresh(taps))
+
+    play(story)
+    assert len(resumed) > 2 and not any(resumed)

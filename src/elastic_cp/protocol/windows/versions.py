@@ -130,7 +130,8 @@ async def job_inputs(view: View) -> Inputs:
     # A tiny job's list is written before its completed options, which may have been lost with a leader.
     if inputs is None or (inputs.sources and not (writer.record.said or writer.record.layout)):
         if pin is None or pin.epoch != view.epoch.number:
-            rereads = writer.record.rereads + (pin is not None)  # Nodes may have rows of another version.
+            # Nodes may have rows of another version, or those of a refresh's add.
+            rereads = writer.record.rereads + bool(pin or view.spec.add)
             pin = Pin(name, (await newest()).version, view.epoch.number)
             await writer.write(lambda record: replace(record, pin=pin, rereads=rereads))
         dataset = await with_lists(view, await newest())
