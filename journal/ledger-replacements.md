@@ -55,6 +55,8 @@ Between the second entry and the removal of C's seat, a majority is three of fou
 
 The two models of restarts now also run with four hosts, and find no order that takes the ledger back. We had guessed that four hosts which all answer can always vote their way back. They cannot if two lag, since only one of those may vote; the newest log then goes on alone, without the operator. The models do not change the number of hosts within one story. Real etcd does so in the tests.
 
+A second reader found what the first version broke. Callers named a member by its place in the list, which now shrinks. One crashed on the fourth place, and another could have taken the new host for its own witness. They go by addresses now.
+
 ## Limits
 
 - A single host cannot be replaced. A host that is already dead loses its seat before the new one joins.

@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import socket
 import ssl
 import subprocess
 import sys
@@ -222,16 +221,20 @@ def test_a_mistyped_name_gives_way_while_the_old_host_serves_on(tmp_path):
         assert count_up(machines) == 1
 
 
-def test_a_caller_that_kept_to_the_last_host_outlives_a_shorter_list():
+def test_a_member_is_not_its_own_witness_once_the_list_is_shorter():
     async def call():
-        hosts = [f"127.0.0.1:{unused.getsockname()[1]}"] * 4
-        gateway = Gateway(hosts, ssl.create_default_context())
-        gateway.pass_over(2)
-        hosts.pop()
-        for attempt in (gateway.post_patiently("kv/range", {}), gateway.post_to(3, "kv/range", {})):
-            with pytest.raises(LedgerUnavailable):
-                await attempt
+        async def post(address, *_):
+            return {}
 
-    with socket.socket() as unused:
-        unused.bind(("127.0.0.1", 0))
-        uvloop.run(call())
+        gateway = Gateway(hosts := ["a", "b", "old", "new"], ssl.create_default_context())
+        gateway._post_once = post
+        gateway.pass_over("old")
+        first = await gateway.ask("kv/txn", {})
+        hosts.remove("old")
+        assert await gateway.post_patiently("kv/range", {}) == {}
+        asked = {first.member}
+        for _ in range(2):
+            asked.add((await gateway.ask_another("kv/range", {}, asked)).member)
+        assert (first.member, asked) == ("new", {"a", "b", "new"})
+
+    uvloop.run(call())

@@ -32,7 +32,7 @@ class EtcdLedger:
             return await self.read(key)  # The member's database is damaged.
         return entries.get(_stored(key))
 
-    async def peek_at(self, member: int, key: str) -> Entry | None:
+    async def peek_at(self, member: str, key: str) -> Entry | None:
         """One member's own copy, which may lag. It needs no majority."""
         answer = await self.gateway.post_to(member, "kv/range", {"key": _stored(key), "serializable": True})
         return Page.of(answer).entries.get(_stored(key))

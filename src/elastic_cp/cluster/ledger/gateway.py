@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import random
 import ssl
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -36,7 +36,8 @@ class AnswerTooLarge(LedgerUnavailable):
 
 @dataclass(frozen=True)
 class Answer:
-    member: int
+    member: str
+    """Its address. Its place in the list may change with a replacement."""
     body: Any
     in_doubt: bool
     """Whether another attempt may have had an effect, or may have one yet."""
@@ -62,6 +63,9 @@ class Gateway:
     def __len__(self) -> int:
         return len(self._addresses)
 
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._addresses)
+
     async def post(self, path: str, request: dict[str, Any]) -> tuple[Any, bool]:
         """The first answer, and whether it is in doubt."""
         answer = await self.ask(path, request)
@@ -70,23 +74,26 @@ class Gateway:
     async def ask(self, path: str, request: dict[str, Any], is_refusal: IsRefusal | None = None) -> Answer:
         """A refusal may be due to the request's own repeat, so the others get as long again to answer."""
         answer, self._took_s = await self._first_answer(path, request, self._preferred, (), is_refusal)
-        self._preferred = answer.member
+        self._preferred = self._place_of(answer.member)
         return answer
 
-    async def ask_another(self, path: str, request: dict[str, Any], without: Container[int]) -> Answer:
+    async def ask_another(self, path: str, request: dict[str, Any], without: Container[str]) -> Answer:
         answer, _ = await self._first_answer(path, request, self._witness, without)
-        self._witness = answer.member
+        self._witness = self._place_of(answer.member)
         return answer
 
-    def pass_over(self, member: int) -> None:
-        self._preferred = (member + 1) % len(self)
+    def pass_over(self, member: str) -> None:
+        self._preferred = (self._place_of(member) + 1) % len(self)
+
+    def _place_of(self, member: str) -> int:
+        return self._addresses.index(member) if member in self._addresses else 0
 
     async def _first_answer(
         self,
         path: str,
         request: dict[str, Any],
         start: int,
-        without: Container[int],
+        without: Container[str],
         is_refusal: IsRefusal | None = None,
     ) -> tuple[Answer, float]:
         """And the seconds that it took.
@@ -94,16 +101,15 @@ class Gateway:
         While none comes, the next member is asked too. A paused member never answers, and until etcd has
         replaced a paused leader, the others lose what they are asked and say nothing.
         """
-        addresses = tuple(self._addresses)  # A replacement may shorten the list meanwhile.
-        body, count = msgspec.json.encode(request), len(addresses)
-        turns = [(start + attempt) % count for attempt in range(ROUNDS * count)]
+        body, count = msgspec.json.encode(request), len(self)
+        turns = [self._addresses[(start + attempt) % count] for attempt in range(ROUNDS * count)]
         turns = [member for member in turns if member not in without]
-        attempts: dict[asyncio.Future[Any], tuple[int, float]] = {}
+        attempts: dict[asyncio.Future[Any], tuple[str, float]] = {}
         in_doubt, failures = False, {}
         try:
             while turns or attempts:
                 if turns:
-                    posting = self._post_once(addresses[member := turns.pop(0)], path, body)
+                    posting = self._post_once(member := turns.pop(0), path, body)
                     attempts[asyncio.ensure_future(posting)] = member, now()
                 wait_s = min(max(HEDGE_AFTER_S, 2 * self._took_s), LATEST_HEDGE_S) if turns else None
                 if wait_s and any(turns[0] == asked for asked, _ in attempts.values()):
@@ -118,7 +124,7 @@ class Gateway:
                     except _FAILURES as error:
                         self.on_silence(0.0)
                         in_doubt |= not isinstance(error, NotSent)
-                        failures[member] = f"{addresses[member]}: {_cause(error)}"
+                        failures[member] = f"{member}: {_cause(error)}"
                     else:
                         in_doubt, took_s = in_doubt or bool(attempts), now() - began
                         if is_refusal and is_refusal(answer):
@@ -133,20 +139,18 @@ class Gateway:
     async def post_patiently(self, path: str, request: dict[str, Any]) -> Any:
         """One attempt. After a failure, the next goes to another member."""
         try:
-            return await self.post_to(member := self._preferred % len(self), path, request)
+            return await self.post_to(member := self._addresses[self._preferred % len(self)], path, request)
         except LedgerUnavailable:
             self.pass_over(member)
             raise
 
-    async def post_to(self, member: int, path: str, request: dict[str, Any]) -> Any:
-        if member >= len(self):
-            raise LedgerUnavailable("the ledger's hosts have changed")
-        address, began = self._addresses[member], now()
+    async def post_to(self, member: str, path: str, request: dict[str, Any]) -> Any:
+        began = now()
         try:
-            return await self._post_once(address, path, msgspec.json.encode(request))
+            return await self._post_once(member, path, msgspec.json.encode(request))
         except _FAILURES as error:
             self.on_silence(now() - began)
-            raise LedgerUnavailable(f"the ledger is unavailable ({address}: {_cause(error)})") from None
+            raise LedgerUnavailable(f"the ledger is unavailable ({member}: {_cause(error)})") from None
 
     async def close(self) -> None:
         self._poster.close()
@@ -162,11 +166,11 @@ class Gateway:
 
 
 async def _accepted(
-    attempts: dict[asyncio.Future[Any], int], is_refusal: IsRefusal, within_s: float
-) -> tuple[int, Any] | None:
+    attempts: dict[asyncio.Future[Any], str], is_refusal: IsRefusal, within_s: float
+) -> tuple[str, Any] | None:
     """The member and the answer of the attempt that was not refused."""
 
-    async def outcome(attempt: asyncio.Future[Any]) -> tuple[int, Any] | None:
+    async def outcome(attempt: asyncio.Future[Any]) -> tuple[str, Any] | None:
         with contextlib.suppress(*_FAILURES):
             if not is_refusal(answer := await asyncio.wait_for(attempt, within_s)):
                 return attempts[attempt], answer

@@ -48,12 +48,12 @@ class FollowingLedger(EtcdLedger):
             self._looking = asyncio.ensure_future(self._look(waited_s))
 
     async def _look(self, waited_s: float) -> None:
-        async def ask(member: int) -> None:
+        async def ask(member: str) -> None:
             with contextlib.suppress(LedgerUnavailable):
                 self._config.learn(decode(await self.peek_at(member, self._config.replacements_key())))
 
         for replacements in await asyncio.to_thread(self._config.recorded):
             self._config.learn(replacements)
         await asyncio.sleep(rest_s(waited_s))
-        await every(map(ask, range(len(self.gateway))))
+        await every(map(ask, self.gateway))
         await asyncio.sleep(ASK_EVERY_S)

@@ -28,17 +28,17 @@ async def at_revision_of(answer: Answer, gateway: Gateway, keys: dict[str, Any])
 async def caught_up_with(answer: Answer, gateway: Gateway, keys: dict[str, Any]) -> Answer:
     """By entries of the log. Revisions cannot tell, since a member that has missed a write counts too few."""
 
-    async def applied(member: int) -> int | None:
+    async def applied(member: str) -> int | None:
         status = await gateway.post_to(member, "maintenance/status", {})
         return int(status.get("raftAppliedIndex", 0)) or None
 
-    async def copy_of(member: int) -> Answer | None:
+    async def copy_of(member: str) -> Answer | None:
         if (await applied(member) or 0) < needed:
             return None
         return Answer(member, await gateway.post_to(member, "kv/range", keys | {"serializable": True}), False)
 
     needed = await _insist(lambda: applied(answer.member))
-    others = [member for member in range(len(gateway)) if member != answer.member]
+    others = [member for member in gateway if member != answer.member]
     return await first(*(_insist(functools.partial(copy_of, member)) for member in others))
 
 
