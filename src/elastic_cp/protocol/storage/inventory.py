@@ -30,6 +30,8 @@ T = TypeVar("T")
 MOST_TARGETS = 64
 """That one repair tries for a file."""
 FILES_AT_A_TIME = 2000
+NAMES_A_STEP = 20_000
+"""The leader goes through so many between two turns of the loop that renews its lease."""
 ASKED_AT_ONCE = 6
 SCATTER_WIDTH = 16
 
@@ -60,17 +62,19 @@ class Inventory:
         if not request.paths:
             return cls({})
         replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
-        return cls.from_listings(zip(members, replies, strict=True))
+        holders, entered = defaultdict[str, list[Member]](list), 0
+        for member, listing in zip(members, replies, strict=True):
+            if (entered := entered + _enter(holders, member, listing)) > NAMES_A_STEP:
+                entered = await asyncio.sleep(0, 0)
+        silent = (member for member, listing in zip(members, replies, strict=True) if listing is None)
+        return cls(dict(holders), silent=frozenset(silent))
 
     @classmethod
     def from_listings(cls, listings: Iterable[tuple[Member, Mapping[str, list[str]] | None]]) -> "Inventory":
-        holders, silent = defaultdict(list), set()
+        holders, silent = defaultdict[str, list[Member]](list), set()
         for member, listing in listings:
-            if listing is None:
-                silent.add(member)
-            for path, names in (listing or {}).items():
-                for name in names:
-                    holders[f"{path}/{name}"].append(member)
+            _enter(holders, member, listing)
+            silent.update([member] * (listing is None))
         return cls(dict(holders), silent=frozenset(silent))
 
     @classmethod
@@ -86,7 +90,9 @@ class Inventory:
         readable = await cls.take(
             caller, members, folders_of(names), timeout_s, readable_only=True, starts=starts
         )
-        wanting = folders_of(name for name in names if not readable.of(name))
+        if len(names) > NAMES_A_STEP:
+            await asyncio.sleep(0)
+        wanting = folders_of(itertools.filterfalse(readable.holders.__contains__, names))
         others = await cls.take(caller, members, wanting, timeout_s)
         unreadable = frozenset(others.holders.keys() - readable.holders.keys())
         return cls(others.holders | readable.holders, unreadable, readable.silent | others.silent)
@@ -330,6 +336,16 @@ def in_parts(files: Mapping[str, T]) -> Iterator[dict[str, T]]:
     items = iter(files.items())
     while part := dict(itertools.islice(items, FILES_AT_A_TIME)):
         yield part
+
+
+def _enter(
+    holders: Mapping[str, list[Member]], member: Member, listing: Mapping[str, list[str]] | None
+) -> int:
+    """Returns the number of its names. `holders` makes a list for each new one."""
+    for path, names in (listing or {}).items():
+        for name in names:
+            holders[f"{path}/{name}"].append(member)
+    return sum(map(len, (listing or {}).values()))
 
 
 def folders_of(names: Iterable[str]) -> list[str]:
