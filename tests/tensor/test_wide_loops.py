@@ -1,6 +1,7 @@
 """Blocks are right with the loops for each width of vector, on both sides of each loop's limits."""
 
 import random
+import uuid
 
 import numpy as np
 import pyarrow as pa
@@ -53,6 +54,20 @@ def test_ids_of_one_length_meet_their_equals_among_those_of_many(any_width, leng
         assert np.array_equal(parts, grid.parts(0, Labels.from_strings(ids[1:])))
     batches = [batch_of(own, [0] * len(own), values=np.ones(len(own))) for own in (ids, [*ids, "x"])]
     check([batches], schema_of("text", "integer"), Grid((3, 1), 0))
+
+
+def test_uuids_travel_as_their_digits_and_stay_apart_from_all_that_is_like_them(any_width):
+    rng = random.Random(0)
+    uuids = [str(uuid.UUID(int=rng.getrandbits(128))) for _ in range(600)]
+    form = RowFormat.for_rows(schema := schema_of("text", "integer"), Grid((3, 1), 0), 1, 1)
+    assert not any(np.any(own.numbers) for own in text_ids(pa.array(uuids), None, form).fields[4:])
+    near = [
+        own[:at] + letter + own[at + 1 :] for own in uuids[:2] for at in range(36) for letter in "-0aFg\0"
+    ]
+    alike = [*uuids, *near, *map(str.upper, uuids), str(uuid.UUID(int=0))]
+    others = [*alike[::-1], *(form for own in uuids for form in (own + "\0", own[:-1], own.replace("-", "")))]
+    batches = [batch_of(own, [0] * len(own), values=np.ones(len(own))) for own in (alike, others)]
+    check([batches], schema, form.grid)
 
 
 @pytest.mark.parametrize("reach", [10**5, 2**31, 6 * 10**10])

@@ -28,11 +28,14 @@ class GivingWay:
         self._calls = Counter[Job]()
         self._lingers_until: dict[Job, float] = {}
         self._next_release = 0.0
+        self._alone_until = 0.0
+        """A job that is alone asks only now and then, since asking costs more than many a native call."""
 
     @contextlib.contextmanager
     def at_work(self, job: Job) -> Iterator[None]:
         with self._lock:
             self._calls[job] += 1
+            self._alone_until = 0.0
         try:
             yield
         finally:
@@ -50,6 +53,11 @@ class GivingWay:
         return None if len(first) == len(jobs) else job in first
 
     def wait(self, job: Job) -> None:
+        if time.monotonic() < self._alone_until:
+            return
+        with self._lock:
+            if {*self._calls, *self._lingers_until} <= {job}:
+                self._alone_until = time.monotonic() + LOOK_EVERY_S
         if self.goes_first(job) is False:
             with turns.lent():
                 self._stand_still(job)

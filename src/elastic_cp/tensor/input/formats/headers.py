@@ -15,6 +15,12 @@ from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labelling.spellings import first_bytes
 
 _IDLE = r"[\s_.\-\x{feff}\"]*"
+_TRIAL_CELLS = 64
+"""A column of which so many are numbers is looked at first, since it mostly leaves no row to look at."""
+
+
+def _are_numbers(column: pa.Array) -> np.ndarray:
+    return first_bytes(column) - np.uint8(ord("0")) <= 9
 
 
 class _Names:
@@ -27,6 +33,8 @@ class _Names:
             self._initials[list((word[0].lower() + word[0].upper() + '_."').encode())] = True
 
     def among(self, column: pa.Array, wanted: np.ndarray) -> np.ndarray:
+        if not self._initials.any():
+            return np.zeros_like(wanted)
         found: np.ndarray = wanted & self._initials.take(first_bytes(column))
         if found.any():
             found[found] = as_numpy(pc.match_substring_regex(column.filter(as_arrow(found)), self._pattern))
@@ -59,8 +67,8 @@ class HeaderFinder:
     def _wordy(self, columns: Sequence[pa.Array]) -> np.ndarray:
         """The rows in which no cell begins with a digit, unless it is a column's name."""
         wordy = np.ones(len(columns[0]), np.bool_)
-        for column in columns:
+        for column in sorted(columns, key=lambda own: not _are_numbers(own[:_TRIAL_CELLS]).all()):
             if wordy.any():
-                is_number = first_bytes(column) - np.uint8(ord("0")) <= 9
+                is_number = _are_numbers(column)
                 wordy &= ~is_number | self._numbered.among(column, wordy & is_number)
         return wordy

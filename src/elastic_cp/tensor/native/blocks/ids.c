@@ -5,6 +5,7 @@
 #include "wide.h"
 
 enum { BYTES, UPPER_HEX, LOWER_HEX, ALPHABETS };
+enum { UUID_LENGTH = 36, UPPER_UUID = ALPHABETS * (LONGEST_ID + 1), LOWER_UUID };
 
 #define EACH_BYTE(byte) (0x0101010101010101u * (byte))
 
@@ -177,6 +178,35 @@ INLINE void encode_strip(const Strip *strip, Ids *ids, int64_t first) {
     }
 }
 
+/* Finds the UUIDs among a strip's ids that are held as bytes, and holds them as digits. */
+INLINE void shorten_uuids(Ids *ids, int64_t first, int count) {
+    if (!ids->parts || ids->word_count < ID_WORDS) return;
+    uint64_t letters[4][STRIP], digits[4][STRIP], flaws[4][STRIP], forms[STRIP], *w[ID_WORDS];
+    for (int at = 0; at < ID_WORDS; at++) w[at] = ids->words + at * ids->count + first;
+    for (int i = 0; i < count; i++) {
+        letters[0][i] = w[0][i];
+        letters[1][i] = (w[1][i] >> 8 & UINT32_MAX) | w[1][i] >> 48 << 32 | w[2][i] << 48;
+        letters[2][i] = (w[2][i] >> 24 & UINT32_MAX) | w[3][i] << 32;
+        letters[3][i] = w[3][i] >> 32 | w[4][i] << 32;
+    }
+    for (int at = 0; at < 4; at++) read_digits((const uint8_t *)letters[at], 8 * count, (uint8_t *)digits[at], (uint8_t *)flaws[at]);
+    for (int i = 0; i < count; i++) forms[i] = ids->forms[first + i];
+    uint64_t kept[STRIP]; /* all ones unless it is a UUID */
+    for (int i = 0; i < count; i++) {
+        uint64_t flaw = flaws[0][i] | flaws[1][i] | flaws[2][i] | flaws[3][i];
+        uint64_t not_upper = (flaw & EACH_BYTE(NOT_UPPER)) != 0, not_lower = (flaw & EACH_BYTE(NOT_LOWER)) != 0;
+        uint64_t other = ((w[1][i] ^ EACH_BYTE('-')) & 0xff00000000ff) | ((w[2][i] ^ EACH_BYTE('-')) & 0xff00000000ff0000);
+        kept[i] = -(uint64_t)((other | (forms[i] ^ (ALPHABETS * UUID_LENGTH + BYTES)) | (not_upper & not_lower)) != 0);
+        forms[i] = (forms[i] & kept[i]) | ((UPPER_UUID + not_upper) & ~kept[i]);
+    }
+    for (int i = 0; i < count; i++) ids->forms[first + i] = forms[i];
+    for (int at = 0; at < ID_WORDS; at++) {
+        uint64_t *restrict words = w[at];
+        for (int i = 0; i < count; i++)
+            words[i] = (words[i] & kept[i]) | (at < 2 ? (digits[2 * at][i] | digits[2 * at + 1][i] << 4) & ~kept[i] : 0);
+    }
+}
+
 /* For the chosen labels, or all. */
 VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, Ids *ids) {
     Labels labels = *given;
@@ -187,6 +217,7 @@ VECTORISED Status ids_encode(const Labels *given, const int64_t *chosen, Ids *id
         bool has_long = chosen ? fill(&strip, &labels, chosen, first) : fill(&strip, &labels, NULL, first);
         if (ids->parts) hash_strip(&strip, hashes);
         encode_strip(&strip, ids, first);
+        shorten_uuids(ids, first, strip.count);
         for (int64_t i = first; has_long && i < first + strip.count; i++) {
             Text text = text_at(&labels, chosen ? chosen[i] : i);
             if (text.length > LONGEST_ID) ids->forms[i] = LONG_FORM, hashes[i - first] = hash_text(text);
@@ -210,7 +241,7 @@ VECTORISED Status ids_encode_evenly(const uint8_t *text, int64_t length, Ids *id
         fill_evenly(&strip, text + first * length, length);
         if (ids->parts) hash_evenly(&strip, length, hashes), place_strip(ids, hashes, first, strip.count);
         are_digits = vector_bits && are_digits && strip.count == STRIP && encode_digits(&strip, length, ids, first);
-        if (!are_digits) encode_strip(&strip, ids, first);
+        if (!are_digits) encode_strip(&strip, ids, first), shorten_uuids(ids, first, strip.count);
     }
     return OK;
 }
@@ -223,6 +254,14 @@ Status ids_find_runs(const Labels *labels, uint32_t *restrict firsts) {
 }
 
 int64_t spell_id(int form, const uint64_t *words, uint8_t *text) {
+    if (form == UPPER_UUID || form == LOWER_UUID) {
+        uint8_t digits[LONGEST_ID];
+        spell_id(ALPHABETS * 32 + (form == UPPER_UUID ? UPPER_HEX : LOWER_HEX), words, digits);
+        memset(text, '-', UUID_LENGTH);
+        memcpy(text, digits, 8), memcpy(text + 24, digits + 20, 12);
+        for (int group = 0; group < 3; group++) memcpy(text + 9 + 5 * group, digits + 8 + 4 * group, 4);
+        return UUID_LENGTH;
+    }
     int length = smaller(form / ALPHABETS, LONGEST_ID), alphabet = form % ALPHABETS;
     if (alphabet == BYTES) memcpy(text, words, 8 * ID_WORDS);
     for (int at = 0; alphabet != BYTES && at < length; at += 8) {

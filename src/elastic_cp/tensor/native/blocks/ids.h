@@ -3,7 +3,8 @@
  *
  * FORM is 3 times the length, plus the alphabet. The words hold two hexadecimal digits a byte, or else the bytes.
  * A text that they cannot hold has the form LONG_FORM, and is a label of the field LONG_TEXT. A fit's key of that
- * form has its digest in the words instead. */
+ * form has its digest in the words instead. A card that is a UUID has a form of its own, and only its digits.
+ * Datasets store their keys' numbers, so those must never change. */
 #pragma once
 
 #include "common.h"
