@@ -43,6 +43,7 @@ from elastic_cp.protocol.storage.last_copies import LastCopies
 from elastic_cp.protocol.storage.messages import ListFolders, ReplicaHolder
 from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.layout.grid import Sharding
+from elastic_cp.tensor.repeats.whole_rows import RowSample
 
 T = TypeVar("T")
 
@@ -136,6 +137,8 @@ class JobWriter:
         self.done: float | None = None
         self.lists: dict[str, JobLists] = {}
         """By folder, those that have been read or saved."""
+        self.row_samples: dict[tuple[int, int], dict[int, RowSample]] = {}
+        """Those of a check for repeats that an epoch's end has interrupted, by reading and request."""
         self.uncommitted: Uncommitted | None = None
         self._cluster = cluster
         self._writing = asyncio.Lock()

@@ -6,6 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs.view import Recover, View, some
 from elastic_cp.protocol.listing.readers import readers
@@ -62,16 +63,20 @@ async def refuse_repeats(
         orders = await view.cluster.host.threads.compute(
             partial(verdict.refuse_repeats, files, found, schema, no_key=no_key)
         )
+    view.writer.row_samples.clear()
 
 
 async def _sampled(
     view: View, sources: Sequence[Source], orders: Sequence[Order], schema: Schema
 ) -> list[tuple[Order, RowSample]]:
     nodes = {node.address: node for node in view.members}
+    request = SampleRows(tuple((sources[order.file], order) for order in orders), schema, view.spec.options)
+    name = view.writer.record.reading, stored_format.checksum(stored_format.pack(request))
     return await sample_rows(
-        SampleRows(tuple((sources[order.file], order) for order in orders), schema, view.spec.options),
+        request,
         lambda source: [node.address for node in readers(view, source)],
         lambda address, request: view.call(nodes[address], request),
+        view.writer.row_samples.setdefault(name, {}),
     )
 
 

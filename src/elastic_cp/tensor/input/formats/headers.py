@@ -20,7 +20,7 @@ _TRIAL_CELLS = 64
 
 
 def _are_numbers(column: pa.Array) -> np.ndarray:
-    return first_bytes(column) - np.uint8(ord("0")) <= 9
+    return np.asarray(first_bytes(column) - np.uint8(ord("0")) <= 9)
 
 
 class _Names:
