@@ -61,7 +61,7 @@ class Replica:
     def __init__(self, world, problem, block, spend):
         self._world, self._problem, self._block, self._spend = world, problem, block, spend
         self._seconds = problem.settings.batch / 250 * block.sizes[0] / len(SLICES)
-        self.momentum, self._slices = Momentum(), {}
+        self.momentum, self._slices, self.counts = Momentum(), {}, {}
 
     def train(self, plan, factors, stopped):
         periods = [own.train(plan, rows, stopped)[0] for own, rows in self._each(factors)]

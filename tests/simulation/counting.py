@@ -17,7 +17,20 @@ import math
 import msgspec
 import numpy as np
 
-from elastic_cp.model.exchange import Baseline, Decision, Plan, Proposal, Report, Rule, Score, Verdict
+from elastic_cp.model.control.controller import Course, Running
+from elastic_cp.model.control.lateness import Lateness
+from elastic_cp.model.control.stationarity import History
+from elastic_cp.model.exchange import (
+    Baseline,
+    Decision,
+    Plan,
+    ProgressEstimate,
+    Proposal,
+    Report,
+    Rule,
+    Score,
+    Verdict,
+)
 from elastic_cp.model.paging.paged import is_paged, paged
 from elastic_cp.model.prediction.estimate import Estimate
 from elastic_cp.model.prediction.interval import HeldOut
@@ -31,6 +44,7 @@ NULL_LOSS = 2.0**50
 GATHER_S = 0.02
 BARRIER_EVERY = 5
 ERRATIC = -1.0
+NO_HISTORY = History(ProgressEstimate(0.0, 0.0), [], 0, *[0.0] * 5)
 
 
 def marks(hashes):
@@ -51,7 +65,7 @@ def numerics(witness, spend):
         initial_rows=initial_rows,
         merge=merge,
         combine=combine,
-        refit_private=lambda problem, replica, factors, stopped: replica.refit(factors),
+        refit_private=lambda problem, replica, factors, stopped, final: replica.refit(factors),
         make_controller=Controller,
         make_searcher=lambda *arguments: Searcher(*arguments, spend),
         objective=objective,
@@ -121,6 +135,8 @@ class Replica:
             block.slice_mode, np.repeat(np.arange(len(block.starts) - 1), np.diff(block.starts))
         )
         self._checked_entries = False
+        self.counts = {}
+        """By shared mode: in the block's column, the serial of its latest exchange."""
 
     def train(self, plan, factors, stopped):
         factors, values = list(map(np.asarray, factors)), np.asarray(self._values)
@@ -133,6 +149,10 @@ class Replica:
         for mode, increment in increments.items():
             proposals[mode] = Proposal(np.zeros(factors[mode].shape, np.float32), np.ones(1))
             proposals[mode].rows[:, 1 + self._index] = increment
+            if not self._problem.is_private(mode):
+                own = proposals[mode].rows.copy()
+                own[:, 1 + self._index] += factors[mode][:, 1 + self._index]
+                self.counts = self.counts | {mode: own}
             if _stands(self._problem, mode):
                 proposals[mode].rows[:, 1 + self._index] += factors[mode][:, 1 + self._index] - FIRST_SERIAL
         return proposals, Report()
@@ -178,19 +198,24 @@ class Controller:
         self._exchanges = (
             msgspec.json.decode(memory, type=Memory).exchanges if memory else [0] * problem.blocks
         )
-        self._steps = 0
+        self._steps, self._away, self._late = 0, set(), set()
         self._deadline, self._refitted = math.inf, False
         self.plan = Plan(barrier=self._settings.method != "elastic")
 
     def seal_at(self, ready, now):
-        if len(ready) == len(self._exchanges):
+        if self._awaited().issubset(ready):
             return now
         return math.inf if self.plan.barrier else min(ready.values()) + GATHER_S
 
+    def _awaited(self):
+        """As in a real fit, only the last steps wait for a late block, and not for one that is away."""
+        return set(range(len(self._exchanges))) - (self._late if self.takes_late_blocks else self._away)
+
     def step(self, tally, now):
-        full = len(tally.work) == len(self._exchanges)
-        assert full or not self.plan.barrier, "a step behind a barrier left a block out"
+        assert self._awaited().issubset(tally.work) or not self.plan.barrier, "a barrier left a block out"
+        full = len(tally.work) == len(self._exchanges) - len(self._away)
         self._steps += 1
+        self._late -= tally.work.keys()
         for block in tally.work:
             self._exchanges[block] += 1
         enough, verdict = min(self._exchanges) >= self._settings.period, Verdict.CONTINUE
@@ -198,8 +223,8 @@ class Controller:
             verdict = Verdict.DIVERGED
         elif self.plan.final:
             self._refitted, verdict = True, Verdict.CONVERGED if enough else Verdict.STOPPED
-        elif enough or now >= self._deadline:
-            self.plan = Plan(barrier=True, refit=full, final=full)
+        elif enough or now >= self._deadline or not self.takes_late_blocks:
+            self.plan = Plan(barrier=True, refit=full, final=full, look=not full)  # Or it gathers first.
         else:
             barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
             self.plan = Plan(
@@ -208,6 +233,20 @@ class Controller:
         return Decision(
             rule=Rule(standing=self._settings.method == "average"), plan=self.plan, verdict=verdict
         )
+
+    def course(self):
+        running = Running(1.0, None, np.ones(self._settings.rank) if any(self._exchanges) else None)
+        return Course(self.plan, running, Lateness(0, 0.0, 1.0).state(), NO_HISTORY)
+
+    def go_on(self, course, away, lost, now):
+        self.plan, self._away, self._late = course.plan, set(away), set(away)
+
+    @property
+    def takes_late_blocks(self):
+        return not (self.plan.refit or self.plan.look)
+
+    def admit(self, blocks):
+        self._away.difference_update(blocks)
 
     def keep_to(self, limit_s, left_s, now):
         self._deadline = now + left_s

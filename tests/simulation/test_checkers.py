@@ -234,7 +234,7 @@ def test_nothing_is_caught_in_a_recovery_from_memory_without_a_bug():
 
 def test_lost_private_rows_that_are_not_refitted(plant):
     @plant(Working, "_refit")
-    async def skipped(refit, working, work, replica, factors):
+    async def skipped(refit, working, work, replica, factors, stopped):
         return factors
 
     assert_caught("P2: .* is applied in part", unsaved_private_rows_are_lost)

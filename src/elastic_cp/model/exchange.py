@@ -5,9 +5,13 @@ Rows are float32, (rows, rank), and arrays that have been handed over are never 
 """
 
 import enum
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
+
+Counts: TypeAlias = dict[int, np.ndarray]
+"""Poisson: expected counts by shared mode, label and component."""
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):

@@ -30,6 +30,7 @@ from elastic_cp.protocol.core.tree_calls import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.watched_disk import GetDiskWait, WatchedDisk
 from elastic_cp.protocol.epochs.handouts import PassOn, pass_on
 from elastic_cp.protocol.epochs.messages import Confirm, GetRoom, Open, Opened
+from elastic_cp.protocol.epochs.periods import Periods
 from elastic_cp.protocol.epochs.session import HeldBlock, KeptRows, Session
 from elastic_cp.protocol.jobs.election import Election
 from elastic_cp.protocol.jobs.leader import Leader
@@ -59,6 +60,7 @@ from elastic_cp.protocol.storage import messages as storage
 from elastic_cp.protocol.storage.garbage_collection import Retentions
 from elastic_cp.protocol.storage.pieces import Pieces
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train import inheritance
 from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train.announcements import Announcing
 from elastic_cp.protocol.train.owner import Rows
@@ -208,6 +210,10 @@ class Roles:
             search.KeepTrial: (searching.keep_trial, ("file",)),
             search.SaveTrial: (searching.save_trial, ("file",)),
             train.Serve: (serving.serve, ()),
+            inheritance.AddCounts: (functools.partial(inheritance.add_counts, session), ("holders",)),
+            inheritance.GetLostCounts: (functools.partial(inheritance.get_lost_counts, session), ()),
+            inheritance.Inherit: (functools.partial(inheritance.inherit, session), ("block",)),
+            train.BackUp: (working.back_up, ("block",)),
             train.Work: (working.work, ("block",)),
             train.SaveShards: (serving.save, ("step", "attempt")),
             train.WeighShards: (serving.weigh, ("step",)),
@@ -216,6 +222,12 @@ class Roles:
             train.FitAfresh: (functools.partial(gather_and_fit, session), ("block",)),
             ScoreWhole: (functools.partial(score_whole, session), ("step", "block")),
         }
+
+    def end(self) -> None:
+        """Also the work that would outlive the epoch."""
+        self.session.scope.close()
+        self.session.periods.clear()
+        self.searches.keep_only(())
 
     async def handle(self, request: Request[Any]) -> Any:
         kind = type(request)
@@ -321,8 +333,7 @@ class Node:
             await every([following.run(), keep_greeting(self._host.me, self._peers, following), *duties])
         finally:
             for roles in self._roles.values():
-                roles.session.scope.close()
-                roles.searches.keep_only(())
+                roles.end()
 
     async def handle(self, request: Request[T]) -> T:
         handler, epoch = self._handler_for(request), getattr(request, "epoch", None)
@@ -350,8 +361,7 @@ class Node:
 
     async def _end_work(self, request: reassigning.EndWork) -> None:
         if (roles := self._roles.get(request.job)) and roles.session.epoch.number < request.before_epoch:
-            roles.session.scope.close()
-            roles.searches.keep_only(())
+            roles.end()
 
     def _make_leader(self, lease: Lease) -> Leader:
         return Leader(
@@ -399,6 +409,7 @@ class Node:
             blocks: dict[int, HeldBlock] = {}
             kept: dict[int, KeptRows] = {}
             spare: list[HeldBlock] = []
+            periods = roles.session.periods if roles else Periods()
             drafts, searches = (roles.drafts, roles.searches) if roles else (Drafts(), Searches())
             if roles is not None:
                 roles.session.scope.close()
@@ -406,11 +417,13 @@ class Node:
                 searches.keep_only(request.searches if same_layout else ())
                 if same_layout:
                     blocks, kept, spare = roles.session.blocks, roles.session.kept, roles.session.spare
+                else:
+                    periods.clear()
             log.info(
                 "job %s: epoch %d opened by %s, with %d blocks", job, number, request.coordinator, len(blocks)
             )
             session = Session(
-                request, self._host, self._peers, self._store, self._numerics, blocks, kept, spare
+                request, self._host, self._peers, self._store, self._numerics, blocks, kept, spare, periods
             )
             roles = self._roles[job] = Roles(session, self._reader, self._parts, drafts, searches)
         me, timeout_s = self._host.me.address, request.listing_timeout_s
@@ -433,6 +446,7 @@ class Node:
             roles.drafts.of_keys.report(),
             tuple(each.ranges for each in roles.session.spare),
             roles.session.could_not_spill,
+            roles.session.period_states(),
         )
 
     async def _keep_sweeping(self) -> None:
@@ -480,7 +494,7 @@ class Node:
                 if retention.idle:
                     self._store.late.end(job)
                     self._has_freed_blocks |= bool(roles.session.blocks or roles.drafts.report())
-                    self._roles.pop(job).searches.keep_only(())
+                    self._roles.pop(job).end()
         for job, retention in retentions.items():
             if self._swept.get(job) != retention or retention.deleted:
                 try:

@@ -16,24 +16,26 @@ In TRAIN, each round of progress estimates leads to one of these:
     converged, on sampled zeros    with few slices, go on with thorough steps until those converge too
     converged, and precise         finish
     the next is expected to be   let the last refit estimate it; if it is not, train on
+    converged, but for a lost block   wait until it has exchanged again (`lost_blocks.py`)
     the next may be              where passes are long, look: estimate progress without a pass
 
 The controller does no I/O, and knows no time but the `now` that it is given.
 """
 
+import copy
 import enum
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array
-from elastic_cp.model.control.lateness import SLIGHT, Lateness
+from elastic_cp.model.control.lateness import SLIGHT, Lateness, LatenessState
+from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.periods import Periods
 from elastic_cp.model.control.quorum import QUORUM_OF_WORK, Quorum
-from elastic_cp.model.control.stationarity import MANY_SLICES, SHORT_FIT, Stationarity, Trend
+from elastic_cp.model.control.stationarity import MANY_SLICES, SHORT_FIT, History, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
@@ -138,6 +140,47 @@ class Memory(msgspec.Struct):
     """The passes after which sampled steps converged, and thorough ones took over."""
 
 
+class Running(msgspec.Struct):
+    """What holds only as long as the blocks' replicas do."""
+
+    caution: float
+    doubt: str | None
+    mass: np.ndarray | None = None
+    """Each component's count, once a step has taken every block's."""
+    refined_in: int = 0
+    """The latest step that had a larger step size, or only a share of the slices."""
+    unmeasured: float = math.inf
+    """Passes."""
+    spread: float = 0.0
+    estimates: int = 0
+    """The passes that may still be estimated from the first."""
+    estimated: int = 0
+    """The latest passes in a row that were."""
+    stopping: bool = False
+    is_precise: bool = False
+    lost: LostBlocks = msgspec.field(default_factory=LostBlocks)
+
+
+class Course(msgspec.Struct, frozen=True):
+    """With the `Memory`, all that another controller needs to take the next step as this one would."""
+
+    plan: Plan
+    running: Running
+    lateness: LatenessState
+    history: History
+
+
+def outlives_epochs(problem: Problem) -> bool:
+    """Whether the workers can go on while a lost block is away, since the center is a sum of counts."""
+    is_elastic = problem.settings.method == "elastic" and loss_of(problem).by_counts
+    return (
+        is_elastic
+        and problem.has_private_slices
+        and problem.blocks > 1
+        and not (problem.fixed or problem.assigning)
+    )
+
+
 class Controller:
     def __init__(self, problem: Problem, memory: bytes | None, setbacks: int) -> None:
         self._memory, self._loss, self._settings = _recall(memory), loss_of(problem), problem.settings
@@ -150,22 +193,13 @@ class Controller:
         self._lateness = Lateness(problem.blocks, self._memory.trend.travelled, plain_stride)
         self._progress_estimates = Stationarity(problem, self._memory.trend, self._lateness)
         self._periods = Periods()
-        self._refined_in = 0
-        """The latest step that had a larger step size, or only a share of the slices."""
         self._is_em = self._loss.by_counts and self._settings.method in ("elastic", "sync")
         self._grow_share(first_share(problem))
-        self._mass: Array | None = None
-        self._caution = self._most_caution = 0.5**setbacks
-        self._unmeasured = math.inf
-        """Passes."""
-        self._spread = self._heeded_drift = 0.0
-        self._estimates = 0
-        """The passes that may still be estimated from the first."""
-        self._estimated = 0
-        """The latest passes in a row that were."""
+        self._most_caution, self._heeded_drift = 0.5**setbacks, 0.0
         is_split = (problem.is_masked or self._loss.log_link) and not problem.has_private_slices
-        self._doubt = SPLIT if is_split else None
-        self._stopping = self._is_precise = False
+        self._running = Running(self._most_caution, SPLIT if is_split else None)
+        self._away: set[int] = set()
+        """The blocks that have no worker."""
         self._limit_s = self._deadline = math.inf
         self._refit_s = 0.0
         """Kept back for the last refit: half of what the first took, since its early rounds gain the most."""
@@ -182,9 +216,11 @@ class Controller:
     def seal_at(self, ready: Mapping[int, float], now: float) -> float:
         """When to seal a step if no more blocks become ready."""
         if self.plan.barrier:
-            return now if len(ready) == self._problem.blocks else math.inf
+            awaited = self._problem.blocks - len(self._away) * (not self.takes_late_blocks)
+            return now if len(ready) == awaited else math.inf
         close_at = self._quorum.close_at(ready, now, self._needed_work())
-        if self._lateness.is_held and self._quorum.absent.isdisjoint(ready) and not self._stopping:
+        is_held = self._lateness.is_held and self._quorum.absent.isdisjoint(ready)
+        if (is_held or self._running.lost.are_awaited(ready)) and not self._running.stopping:
             return max(close_at, self._deadline - self._refit_s)
         return close_at
 
@@ -193,20 +229,25 @@ class Controller:
         if not tally.finite:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
+        if not done.refit:
+            self._running.lost.heard(tally.work)
         if tally.drowned:
-            self._doubt, self._memory.converged = DROWNED, False
+            self._running.doubt, self._memory.converged = DROWNED, False
         is_out_of_time = self._is_out_of_time(tally, now)
-        self._stopping |= is_out_of_time
+        self._running.stopping |= is_out_of_time
         if done.final and done.progress_estimate:
             self._progress_estimates.record(tally, is_measured=True)
             self._memory.guessed = False
-            if (is_converged := self._shows_convergence()) or self._stopping:
-                self._memory.stage, self._memory.converged = Stage.FINISH, is_converged and not self._doubt
+            if (is_converged := self._shows_convergence()) or self._running.stopping:
+                self._memory.stage, self._memory.converged = (
+                    Stage.FINISH,
+                    is_converged and not self._running.doubt,
+                )
             elif done.look:
                 self._heed_progress_estimates(tally)
         if done.final and not done.look and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
-            return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._doubt)
+            return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._running.doubt)
         work = {
             block: whole if done.look or done.brief else entries
             for block, (entries, whole) in tally.work.items()
@@ -222,21 +263,52 @@ class Controller:
             if done.progress_estimate and self._progress_estimates.diverged():
                 return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
             self._adapt(tally, done)
-        if self.stage is Stage.TRAIN and (self._stopping or self._memory.passes >= MOST_PASSES):
+        if self.stage is Stage.TRAIN and (self._running.stopping or self._memory.passes >= MOST_PASSES):
             self._memory.stage = Stage.FINISH
-            if self._progress_estimates.is_beyond_rest and self._is_precise and not self._doubt:
-                self._memory.converged = self._is_refined(range(self._problem.blocks))
+            if (
+                self._progress_estimates.is_beyond_rest
+                and self._running.is_precise
+                and not self._running.doubt
+            ):
+                self._memory.converged = (
+                    self._is_refined(range(self._problem.blocks)) and self._has_every_block()
+                )
 
-        if self.stage is Stage.FINISH and len(tally.work) < self._problem.blocks:
+        if self.stage is Stage.FINISH and len(tally.work) < self._problem.blocks - len(self._away):
             # Late blocks would still move the shared rows, so gather them first.
             self.plan = Plan(barrier=True, passes=0, progress_estimate=False)
         elif self._may_guess(tally):
-            self._memory.guessed, self._unmeasured = True, 0
+            self._memory.guessed, self._running.unmeasured = True, 0
             plan = replace(self._refit_plan(final=True), progress_estimate=True, look=self._has_long_passes())
             self.plan = self._timed(plan, now)
         else:
             self.plan = self._timed(self._next_plan(first=done.refit and not done.final), now)
         return Decision(rule=rule, plan=self.plan, may_save=self.stage is not Stage.START)
+
+    def course(self) -> Course:
+        """Beside `memory()`, for a fit that `outlives_epochs`."""
+        history = self._progress_estimates.history()
+        return Course(self.plan, copy.deepcopy(self._running), self._lateness.state(), history)
+
+    def go_on(self, course: Course, away: Collection[int], lost: Collection[int], now: float) -> None:
+        """Before the first step. The `away` blocks have no worker, and the `lost` ones share their counts."""
+        self.plan, self._running, self._away = course.plan, copy.deepcopy(course.running), set(away)
+        self._lateness.go_on(course.lateness)
+        self._progress_estimates.go_on(course.history)
+        if self._running.mass is not None:
+            self._running.lost.note(lost, self._lateness.steps)
+            self._quorum.go_on(self._lateness.entries, self._lateness.latest, now)
+        self._quorum.excuse(away)
+
+    @property
+    def takes_late_blocks(self) -> bool:
+        """Not while the others gather or refit. A block that is away then is refitted after the last step."""
+        return self.plan.passes > 0 and not self.plan.refit
+
+    def admit(self, blocks: Collection[int]) -> None:
+        """They have workers again, which start from the present center and plan."""
+        self._away.difference_update(blocks)
+        self._lateness.admit(blocks)
 
     def keep_to(self, limit_s: float, left_s: float, now: float) -> None:
         """Before the first step: stop in time for the last refit to end with what is left of this limit."""
@@ -249,7 +321,7 @@ class Controller:
 
     def stop(self) -> None:
         """The time is up: refit the private rows, and give STOPPED."""
-        self._stopping = True
+        self._running.stopping = True
 
     def finish(self) -> None:
         """Before the first step: only refit the private rows, and give STOPPED."""
@@ -294,18 +366,18 @@ class Controller:
     def _adapt(self, tally: Tally, done: Plan) -> None:
         memory, passes = self._memory, tally.typical.passes
         memory.passes += min(passes, 1)
-        self._unmeasured += passes
+        self._running.unmeasured += passes
         memory.accelerated += 1
-        self._is_precise = tally.precise
+        self._running.is_precise = tally.precise
         memory.whole = memory.whole + 1 if done.share == 1 else 0
         if done.share < 1 or (done.brief and any(seen < whole for seen, whole in tally.work.values())):
-            self._refined_in = self._lateness.steps
+            self._running.refined_in = self._lateness.steps
         self._measure_pull(tally)
         self._status["period_passes"] = passes
         self._status["pass_seconds"] = tally.typical.pass_seconds
         if done.progress_estimate:
             self._heed_progress_estimates(tally)
-        self._estimated = (self._estimated + 1) * done.estimated
+        self._running.estimated = (self._running.estimated + 1) * done.estimated
 
     def _heed_progress_estimates(self, tally: Tally) -> None:
         memory, progress_estimates = self._memory, self._progress_estimates
@@ -315,11 +387,14 @@ class Controller:
         closer = min(max(self._problem.shape[self._problem.slice_mode] / MANY_SLICES, CLOSEST), 1.0)
         memory.tolerance = min(progress_estimates.explained / measured, 1.0) * closer
         if progress_estimates.gain >= -self._rise:
-            self._caution = min(self._caution * CAUTION_RECOVERY, self._most_caution)
+            self._running.caution = min(self._running.caution * CAUTION_RECOVERY, self._most_caution)
         elif memory.accelerated > 2:
             memory.accelerated = 0
         elif progress_estimates.gain < -PLATEAU:
-            self._caution, memory.accelerated = max(self._caution / 2, LEAST_CAUTION * self._most_caution), 0
+            self._running.caution, memory.accelerated = (
+                max(self._running.caution / 2, LEAST_CAUTION * self._most_caution),
+                0,
+            )
         self._heed_drift()
 
         if len(progress_estimates.rounds) > 1:
@@ -332,14 +407,14 @@ class Controller:
             )
         if not tally.precise:
             if progress_estimates.gain < PLATEAU and self._is_refined(tally.work):
-                memory.step, self._refined_in = memory.step / 2, self._lateness.steps
+                memory.step, self._running.refined_in = memory.step / 2, self._lateness.steps
                 progress_estimates.restart()
         elif self._shows_convergence() and memory.whole > 1:  # A share can miss a few busy slices.
             if self._loss.closed_form or progress_estimates.had_every_block(progress_estimates.window):
-                self._doubt = OVERFLOWED if progress_estimates.is_wild() else self._doubt
-                if needs_confirming(self._problem) and not (self._problem.thorough or self._doubt):
+                self._running.doubt = OVERFLOWED if progress_estimates.is_wild() else self._running.doubt
+                if needs_confirming(self._problem) and not (self._problem.thorough or self._running.doubt):
                     return self._become_thorough()
-                memory.stage, memory.converged = Stage.FINISH, not self._doubt
+                memory.stage, memory.converged = Stage.FINISH, not self._running.doubt
             elif not memory.confirming:
                 # A late block's private rows take one step a visit, and so hold back a fit that creeps.
                 memory.confirming = True
@@ -347,7 +422,7 @@ class Controller:
         elif math.isfinite(progress_estimates.residual):
             self._status["residual"] = progress_estimates.residual
         if self.stage is Stage.TRAIN and self._has_waited_in_vain():
-            memory.stage, self._doubt = Stage.FINISH, UNCONFIRMED
+            memory.stage, self._running.doubt = Stage.FINISH, UNCONFIRMED
 
     def _become_thorough(self) -> None:
         """Every step now waits, so that no round adds up progress estimates of both kinds."""
@@ -357,7 +432,11 @@ class Controller:
             self._progress_estimates.anew(self._problem),
             RISE[not samples_zeros(self._problem)],
         )
-        self._unmeasured, self._heeded_drift, memory.step = math.inf, 0.0, min(memory.step, LEAST_STEP)
+        self._running.unmeasured, self._heeded_drift, memory.step = (
+            math.inf,
+            0.0,
+            min(memory.step, LEAST_STEP),
+        )
 
     def _has_waited_in_vain(self) -> bool:
         since = self._memory.thorough_from
@@ -373,12 +452,19 @@ class Controller:
 
     def _shows_convergence(self) -> bool:
         """A cold fit moves far in its first whole pass, so the next estimate's noise could hide a gain."""
-        is_flat = self._progress_estimates.residual <= 1 and (self._problem.warm or self._estimated != 1)
-        return is_flat and self._is_refined(range(self._problem.blocks))
+        is_flat = self._progress_estimates.residual <= 1 and (
+            self._problem.warm or self._running.estimated != 1
+        )
+        if NEAR_CONVERGENCE < self._progress_estimates.residual < math.inf:
+            self._running.lost.converged_in = None
+        return is_flat and self._is_refined(range(self._problem.blocks)) and self._has_every_block()
+
+    def _has_every_block(self) -> bool:
+        return self._running.lost.allow_convergence(self._lateness.steps)
 
     def _is_refined(self, blocks: Iterable[int]) -> bool:
         """Whether their proposals, even if late, are of all their slices and of today's step size."""
-        return self._lateness.oldest_origin(blocks) >= self._refined_in
+        return self._lateness.oldest_origin(blocks) >= self._running.refined_in
 
     def _grow_share(self, share: float) -> None:
         share = max(share, self._memory.share)
@@ -431,9 +517,9 @@ class Controller:
         of the noise to the move, which shrinks a local step by just as much as it deserves to be doubted.
         """
         moved = tally.typical.moved
-        if self._spread and moved:
-            self._memory.pull = min(max(self._spread / moved - 1, PULL[0]), PULL[2])
-        self._spread = tally.typical.spread
+        if self._running.spread and moved:
+            self._memory.pull = min(max(self._running.spread / moved - 1, PULL[0]), PULL[2])
+        self._running.spread = tally.typical.spread
 
     def _rule(self, tally: Tally) -> Rule:
         plan, problem = self.plan, self._problem
@@ -445,10 +531,12 @@ class Controller:
             )
         if plan.refit:
             return Rule(anew=True)
-        before = np.zeros(self._settings.rank) if plan.anew or self._mass is None else self._mass
+        before = (
+            np.zeros(self._settings.rank) if plan.anew or self._running.mass is None else self._running.mass
+        )
         added = 0 if tally.mass is None else tally.mass
-        self._mass = np.maximum(before + added, LEAST_MASS * problem.totals.total)
-        return Rule(anew=plan.anew, mass=np.array([before, self._mass]))
+        self._running.mass = np.maximum(before + added, LEAST_MASS * problem.totals.total)
+        return Rule(anew=plan.anew, mass=np.array([before, self._running.mass]))
 
     def _next_plan(self, *, first: bool) -> Plan:
         """The `first` training of an epoch hears from every block, and later ones build on that."""
@@ -462,9 +550,9 @@ class Controller:
             self._loss.by_counts or self._problem.has_private_slices
         )
         # Huber's threshold falls at each plateau, and a held center is always on one.
-        waits |= self._loss.robust and not self._is_precise
+        waits |= self._loss.robust and not self._running.is_precise
         if progress_estimate := self._is_progress_estimate_due() or bool(self._quorum.behind):
-            self._unmeasured = 0
+            self._running.unmeasured = 0
         anchor = memory.share == 1 and not memory.whole and self._may_estimate()
         near = NEAR_CONVERGENCE if self._problem.warm else NEAR_CONVERGENCE_AFTER_SHARES
         is_near = (
@@ -472,8 +560,8 @@ class Controller:
             and self._progress_estimates.gain > 0
             and self._deadline == math.inf
         )
-        estimated = self._estimates > 0 and is_near and self._has_long_passes()
-        self._estimates = MOST_ESTIMATES if anchor else (self._estimates - 1) * estimated
+        estimated = self._running.estimates > 0 and is_near and self._has_long_passes()
+        self._running.estimates = MOST_ESTIMATES if anchor else (self._running.estimates - 1) * estimated
         return replace(
             self._common_plan(),
             barrier=waits,
@@ -481,7 +569,7 @@ class Controller:
             prompt=not self._quorum.behind,
             anew=waits,
             passes=self._passes(),
-            caution=self._caution,
+            caution=self._running.caution,
             momentum=self._momentum(),
             onward=self._onward(),
             share=memory.share,
@@ -508,7 +596,7 @@ class Controller:
 
     def _is_progress_estimate_due(self) -> bool:
         return (
-            self._unmeasured
+            self._running.unmeasured
             >= min(max(1, self._progress_estimates.window // 2), MOST_UNMEASURED_PASSES) - 0.1
         )
 
@@ -518,7 +606,7 @@ class Controller:
             return 0.0
         is_early = self._memory.passes <= steps <= 3 and not self._problem.warm
         if self._is_em and is_early and self._progress_estimates.gain > PLATEAU:
-            return LEAP * self._caution
+            return LEAP * self._running.caution
         part = min(max((steps - 1) / (steps + 2), MOMENTUM[0]), MOMENTUM[1])
         return part * self._most_caution * self._memory.inertia
 
@@ -526,7 +614,7 @@ class Controller:
         """With the momentum this is Kim and Fessler's optimized gradient method (2016), which goes nearly
         twice as far. It needs a step that never overshoots, as EM's does not.
         """
-        return MOMENTUM[0] * self._caution if self._memory.accelerated and self._is_em else 0.0
+        return MOMENTUM[0] * self._running.caution if self._memory.accelerated and self._is_em else 0.0
 
     def _pull(self) -> float:
         settings = self._settings

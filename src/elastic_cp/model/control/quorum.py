@@ -1,7 +1,7 @@
 """How long a round of work waits for those who are late."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 QUORUM, QUORUM_OF_WORK = 0.75, 0.7
 """Once this part of the members is ready, with that part of the work, the rest get a grace and no more."""
@@ -16,6 +16,8 @@ class Quorum:
         self._work = [1.0] * members
         self.absent: set[int] = set()
         """From the latest round."""
+        self._excused: set[int] = set()
+        """They count toward no quorum until they have been ready once."""
         self._began_at: float | None = None
         self._reached_at: float | None = None
 
@@ -24,15 +26,29 @@ class Quorum:
         members = len(self._work)
         if len(ready) == members:
             return now
-        if self._began_at is None or len(ready) < QUORUM * members:
+        counted = (
+            {*range(members)}.difference(self._excused).union(ready) if self._excused else range(members)
+        )
+        if self._began_at is None or len(ready) < QUORUM * len(counted):
             return math.inf
         if self._reached_at is None:
-            if sum(self._work[member] for member in ready) < work * sum(self._work):
+            if sum(self._work[member] for member in ready) < work * sum(
+                self._work[member] for member in counted
+            ):
                 return math.inf
             self._reached_at = now
         if len(self.behind.union(ready)) == members:
             return now
         return self._reached_at + self._grace * (self._reached_at - self._began_at)
+
+    def go_on(self, work: Iterable[float], latest: Collection[int], now: float) -> None:
+        """From another's latest round, which had these members."""
+        self._work = list(work)
+        self.close({member: self._work[member] for member in latest}, now)
+
+    def excuse(self, members: Collection[int]) -> None:
+        self._excused.update(members)
+        self.behind.update(members)
 
     def begin(self, now: float) -> None:
         self._began_at, self._reached_at = now, None
@@ -43,4 +59,5 @@ class Quorum:
             self._work[member] = amount
         absent = set(range(len(self._work))) - work.keys()
         self.behind, self.absent = absent | self.absent, absent
+        self._excused &= absent
         self.begin(now)

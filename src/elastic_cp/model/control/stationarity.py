@@ -59,6 +59,8 @@ WORSE_THAN_NULL = 0.01
 WILD = 100.0
 """The same for one that surely has."""
 REMEMBERED_PACES = 8
+REMEMBERED_WINDOW, REMEMBERED_ROUNDS = 6, 24
+"""Of a `History`: for the window, and with those since a late block's last exchange."""
 CLOSING_IN, ROUNDING = 0.1, 1e-7
 """Least squares is not converged while a round removes this part of what is left, down to the progress
 estimate's rounding. Of a nearly exact tensor that is next to nothing of the deviance, but a cell's error goes
@@ -84,6 +86,19 @@ class Trend(msgspec.Struct, frozen=True, array_like=True):
     paces: list[tuple[float, float]] = []
     rounds: list[bytes] = []
     """If a window needs several: the travel, the loss and the groups of some, less those of the latest."""
+
+
+class History(msgspec.Struct, frozen=True, array_like=True):
+    """What an epoch leaves to the next if the replicas stay, so that their estimates still compare."""
+
+    total: ProgressEstimate
+    rounds: list[tuple[int, float, float, np.ndarray]]
+    count: int
+    first_loss: float
+    least_loss: float
+    first_convergence: float
+    residual: float
+    fall: float
 
 
 class Stationarity:
@@ -208,6 +223,24 @@ class Stationarity:
         )
         rounds = [(each - flat[-1]).astype(np.float32).tobytes() for each in flat[:-1]]
         return Trend(self._lateness.travelled, self._group_paces[-REMEMBERED_PACES:], rounds)
+
+    def history(self) -> History:
+        window, since = min(self.window, REMEMBERED_WINDOW), self._lateness.oldest_step
+        needed = max(window + 2, 1 + sum(each.step >= since for each in self.rounds))
+        rounds = [
+            (step, float(travelled), float(loss), groups)
+            for step, travelled, loss, groups in self.rounds[-min(needed, REMEMBERED_ROUNDS) :]
+        ]
+        count = min(self._count, SHORT_FIT + 3 * REMEMBERED_WINDOW)
+        figures = self._first_loss, self._least_loss, self._first_convergence, self.residual, self.fall
+        return History(self._total, rounds, count, *map(float, figures))
+
+    def go_on(self, history: History) -> None:
+        self._total, self._count = history.total, history.count
+        self.rounds = [Round(*each) for each in history.rounds]
+        self._first_loss, self._least_loss = history.first_loss, history.least_loss
+        self._first_convergence = history.first_convergence
+        self.residual, self.fall = history.residual, history.fall
 
     def is_wild(self) -> bool:
         """Rates that have overflowed are capped, so their loss stands still."""

@@ -1,7 +1,7 @@
 """Workers' reports in a form that can be added up on its way, so that the controller reads only their sum."""
 
 import functools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -72,8 +72,11 @@ class Tallier:
     One controller must be given every tally that it makes.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, successors: Collection[int] = ()) -> None:
+        """The controller has an estimate of each of the `successors` from a lost worker. Their first shows no
+        change, and counts as late, since their return moves the center."""
         self._progress_estimates: dict[int, ProgressEstimate] = {}
+        self._successors = successors
 
     def __call__(self, reports: Mapping[int, Report]) -> Tally:
         return Tally.add([self._one(block, report) for block, report in reports.items()])
@@ -84,6 +87,9 @@ class Tallier:
             self._progress_estimates.get(block),
             report.passes or 1,
         )
+        turn = report.turn
+        if last is None and block in self._successors:
+            last, turn = progress_estimate, -1
         if progress_estimate:
             self._progress_estimates[block] = progress_estimate
         return Tally(
@@ -96,7 +102,7 @@ class Tallier:
             report.finite and (progress_estimate is None or bool(np.isfinite(progress_estimate.loss))),
             report.mass,
             _plus(progress_estimate, last, -1) if progress_estimate and last else progress_estimate,
-            report.turn,
+            turn,
         )
 
 

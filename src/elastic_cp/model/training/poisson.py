@@ -18,7 +18,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.control.stationarity import MANY_SLICES
-from elastic_cp.model.exchange import Plan, ProgressEstimate, Proposal, Report, Score
+from elastic_cp.model.exchange import Counts, Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.null_model import full_margins, full_total
@@ -130,6 +130,14 @@ class PoissonReplica:
         self._sampled_part = sampled_part(problem)
         self._scored: tuple[list[Array], float] | None = None
         """The factors that the last refit left, and their likelihood."""
+
+    @property
+    def counts(self) -> Counts:
+        return dict(self._held)
+
+    @counts.setter
+    def counts(self, counts: Counts) -> None:
+        self._held = dict(counts)
 
     def score(self, factors: list[Array]) -> Score:
         scored, mode, likelihood = self._scored, self._block.slice_mode, None

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.exchange import Plan, Proposal, Report, Score
+from elastic_cp.model.exchange import Counts, Plan, Proposal, Report, Score
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.assign_replica import AssigningReplica
@@ -14,7 +14,7 @@ from elastic_cp.model.training.poisson import PoissonReplica
 
 
 class Replica(Protocol):
-    """Lives for one epoch on one block. It may keep state, but works when made afresh from a version.
+    """Lives on one block, for one epoch or more. It may keep state, but works when made afresh.
 
     `factors` holds, for each mode, the center's rows of the block's layer. They are read-only.
     """
@@ -33,6 +33,14 @@ class Replica(Protocol):
         """The block's term of the loss, without the ridge penalty. May run while `train` does."""
 
 
+class CountingReplica(Replica, Protocol):
+    """Of a fit whose center is the sum of the blocks' counts."""
+
+    counts: Counts
+    """Those that the center holds for the block once the latest proposal is applied. A new replica can be
+    given a lost one's. The arrays are replaced, and never written."""
+
+
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""
     if problem.assigning:
@@ -42,9 +50,15 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
 
 
 def refit_private(
-    problem: Problem, replica: Replica, factors: list[Array], stopped: Callable[[], bool]
+    problem: Problem, replica: Replica, factors: list[Array], stopped: Callable[[], bool], final: bool = False
 ) -> Array:
-    """A block's private slices fitted to the shared rows, from wherever they stand."""
-    proposals, _ = replica.train(Plan(refit=True, progress_estimate=False), factors, stopped)
-    proposal = proposals[problem.slice_mode]
-    return proposal.rows if proposal else factors[problem.slice_mode]
+    """A block's private slices fitted to the shared rows, from wherever they stand.
+
+    If they are `final`, they also get the refit that the last step gave to the other blocks.
+    """
+    mode, factors = problem.slice_mode, list(factors)
+    for is_last in range(1 + final):
+        plan = Plan(refit=True, final=bool(is_last), progress_estimate=False)
+        if proposal := replica.train(plan, factors, stopped)[0][mode]:
+            factors[mode] = proposal.rows
+    return factors[mode]

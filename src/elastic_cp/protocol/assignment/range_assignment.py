@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from elastic_cp.model.control.controller import outlives_epochs
 from elastic_cp.model.losses import loss_of
 from elastic_cp.protocol.assignment import holdings
 from elastic_cp.protocol.assignment import messages as m
@@ -24,6 +25,7 @@ from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
+from elastic_cp.protocol.epochs.messages import PeriodState
 from elastic_cp.protocol.epochs.session import Span
 from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import copies, room
@@ -35,6 +37,7 @@ LEAST_ENTRIES = ROWS_A_NODE // 2
 """Of a block that is worth cutting up, and of one that is made for a new node."""
 LEAST_GAIN = 1.2
 """How many times as fast an assignment must make the slowest node."""
+RECENT_S = 20.0
 MOST_FETCHED = 0.4
 """Of a share, while failures keep coming: all wait for the fetch and refit, and the epoch may be short."""
 
@@ -92,6 +95,24 @@ def can_reassign(view: View) -> bool:
     return is_large and layout.sharding.per_layer[layout.problem.slice_mode] == 1
 
 
+def is_put_off(view: View, layout: Layout) -> bool:
+    """Whether a failure's blocks stay whole at first, so that the surviving workers need not stop."""
+    return (view.state == "stalled" and bool(_periods(view))) or keeps_failing(view, layout)
+
+
+def keeps_failing(view: View, layout: Layout) -> bool:
+    """Then whole blocks are worth more than even ones, since only they can join late."""
+    time, events = view.cluster.host.wall_clock(), view.writer.record.events
+    recent = sum(event.kind == "failure" and time - event.time < RECENT_S for event in events)
+    is_whole = not any(opened.ranges for opened in view.opened.values())
+    return min(recent, view.writer.losses()) > 1 and is_whole and outlives_epochs(layout.problem)
+
+
+def _periods(view: View) -> list[PeriodState]:
+    """Of the workers that can go on."""
+    return [each for opened in view.opened.values() for each in opened.periods.values() if each.goes_on]
+
+
 def is_scored_whole(layout: Layout) -> bool:
     return not (loss_of(layout.problem).closed_form or layout.problem.settings.only_given)
 
@@ -117,7 +138,9 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Assignment
     """
     if can_reassign(view) and (not is_searching or any(opened.ranges for opened in view.opened.values())):
         whole, found = await copies.places(view, layout), await holdings.find(view, layout)
-        if _is_due(view, layout, whole, found) and _fits(view, layout, found):
+        is_even = len(set(whole)) == len(whole) and any(not each.is_last for each in _periods(view))
+        is_due = not (is_even or is_put_off(view, layout)) and _is_due(view, layout, whole, found)
+        if is_due and _fits(view, layout, found):
             is_hurried = holdings.missing(layout, found) and view.writer.losses() > 1
             found = await with_the_missing(view, layout, whole, found)
             assigned = assigned_among(

@@ -53,6 +53,7 @@ async def join_ranges(session: Session, request: m.JoinRanges) -> None:
         joined = await gathered(session, sources, keeps=True)
         if request.ranges:
             session.spare, session.blocks = session.holdings(), {}
+            session.periods.clear()
         session.blocks[block] = replace(joined, ranges=request.ranges)
     if not request.ranges:
         session.spare = []

@@ -21,6 +21,22 @@ class Drafted(msgspec.Struct, frozen=True):
     """That it has read, and kept to send them again."""
 
 
+class Exchange(msgspec.Struct, frozen=True, array_like=True):
+    """Names one of a block's exchanges across epochs, which may use its sequence number again."""
+
+    lineage: int
+    """The epoch since which the block has had its worker."""
+    sequence: int
+
+
+class PeriodState(msgspec.Struct, frozen=True, array_like=True):
+    after: Exchange
+    goes_on: bool
+    """Whether its outcome can be the block's next exchange. Otherwise it has only counts."""
+    is_last: bool
+    """It only refits the block, after the last step."""
+
+
 class AsOf(msgspec.Struct, frozen=True, array_like=True):
     """Which rows a worker keeps: those as of a step of an epoch, and so of its exchange `sequence`."""
 
@@ -29,6 +45,13 @@ class AsOf(msgspec.Struct, frozen=True, array_like=True):
     sequence: int
     ranges: tuple[Range, ...] = ()
     """Of its block, if that was assigned."""
+    lineage: int = 0
+    has_shared: bool = True
+    """Not if it is a copy of another worker's private rows."""
+
+    @property
+    def exchange(self) -> Exchange:
+        return Exchange(self.lineage, self.sequence)
 
 
 class Opened(msgspec.Struct, frozen=True):
@@ -53,6 +76,8 @@ class Opened(msgspec.Struct, frozen=True):
     ranges: tuple[tuple[Range, ...], ...] = ()
     """Of each block that is left in memory from an assignment."""
     could_not_spill: bool = False
+    periods: dict[int, PeriodState] = {}
+    """By block."""
 
 
 class Open(Request[Opened], frozen=True):
@@ -73,6 +98,8 @@ class Open(Request[Opened], frozen=True):
     leader: str = ""
     """Who opens it, and in which term. A ledger that has gone back gives an epoch's number out again."""
     party: Party = Party()
+    rolled_back_in: int = 0
+    """Workers from up to this epoch are of no more use."""
 
 
 class Confirm(Request[None], frozen=True):

@@ -23,7 +23,8 @@ from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope, Signal
 from elastic_cp.protocol.core.timeline import note_size
 from elastic_cp.protocol.epochs import memory_budget
-from elastic_cp.protocol.epochs.messages import AsOf, Open
+from elastic_cp.protocol.epochs.messages import AsOf, Open, PeriodState
+from elastic_cp.protocol.epochs.periods import Period, Periods
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.ranges import Range
@@ -86,6 +87,7 @@ class Session:
     """By block, and taken over with it."""
     spare: list[HeldBlock] = field(default_factory=list)
     """Ranges that the node holds only to hand them out, or to join them anew."""
+    periods: Periods = field(default_factory=Periods)
     scope: Scope = field(default_factory=Scope)
     copies_put_off: Signal = field(default_factory=Signal, init=False)
     giving: asyncio.Lock = field(default_factory=asyncio.Lock, init=False)
@@ -112,7 +114,29 @@ class Session:
         self.kept = {
             index: rows
             for index, rows in self.kept.items()
-            if (index in self.blocks or self.spare) and not is_lost(*rows.factors)
+            if (index in self.blocks or self.spare or not rows.position.has_shared)
+            and not is_lost(*rows.factors)
+        }
+        self.periods.keep_only(lambda period: period.after.lineage > self.opened.rolled_back_in)
+        for index, period in self.periods.by_block.items():
+            if not self._can_go_on(index, period):
+                period.stop()
+        self.first_counts = {index: period.counts for index, period in self.periods.by_block.items()}
+        """By block, as of the epoch's start."""
+
+    def _can_go_on(self, index: int, period: Period) -> bool:
+        """A period that was hurried has dropped its work, unless it was a brief one."""
+        worker, kept = period.worker, self.kept.get(index)
+        if not worker or worker.scope.closed or index not in self.blocks:
+            return False
+        has_rows = worker.refitting or (kept and kept.position.exchange == period.after)
+        is_dropped = worker.is_hurried and worker.plan and worker.plan.passes and not worker.plan.brief
+        return bool(has_rows and not is_dropped)
+
+    def period_states(self) -> dict[int, PeriodState]:
+        return {
+            index: PeriodState(each.after, bool(each.worker), bool(each.worker and not each.worker.plan))
+            for index, each in self.periods.by_block.items()
         }
 
     def holdings(self) -> list[HeldBlock]:

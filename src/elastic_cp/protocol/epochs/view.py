@@ -431,6 +431,7 @@ class View:
                 searches,
                 f"{me.incarnation}.{self.cluster.term}",
                 record.party,
+                record.rolled_back_in,
             )
 
         async def list_on(other: Member) -> dict[str, list[str]] | None:

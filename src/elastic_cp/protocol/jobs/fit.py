@@ -1,9 +1,10 @@
 """The search and the training of a loaded job in one epoch, and beside them the care of its blocks."""
 
 import asyncio
+import dataclasses
 import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from elastic_cp.protocol.assignment import range_assignment as reassigning
 from elastic_cp.protocol.assignment import repartition
 from elastic_cp.protocol.assignment.reassignment import Pacing
 from elastic_cp.protocol.core.records import Layout, State
-from elastic_cp.protocol.core.tasks import both, every, first, now
+from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs import time_shares
 from elastic_cp.protocol.epochs.view import (
     MOST_FRUITLESS_EPOCHS,
@@ -21,9 +22,9 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.load import copies, room
 from elastic_cp.protocol.search import generation_steps
-from elastic_cp.protocol.train import epoch_start, live_center, predictive_scores
+from elastic_cp.protocol.train import epoch_start, inheritance, live_center, predictive_scores
 from elastic_cp.protocol.train.live_center import Start
-from elastic_cp.protocol.train.steps import Steps
+from elastic_cp.protocol.train.steps import LateBlocks, Steps
 from elastic_cp.protocol.train.versions import Versions
 
 log = logging.getLogger(__name__)
@@ -46,6 +47,9 @@ class Fit:
         self._must_search = generation_steps.is_due(view, stored)
         self._resumed: Start | None = None
         self._blocks_back = asyncio.Event()
+        self._has_brought_back = self._goes_on = False
+        """Whether the surviving workers train on while the other blocks come back."""
+        self._changed = Signal()
         self.is_searching = False
         self.training: Training | None = None
 
@@ -55,7 +59,8 @@ class Fit:
         if not self._has_loaded:
             self._assignment = await repartition.place(view, self._stored, is_searching=self._must_search)
             self._layout = self._assignment.layout if self._assignment else self._stored
-        was_weighed = bool(self._assignment) or not (self._has_loaded or self._must_search)
+        is_put_off = self._has_loaded or self._must_search or reassigning.is_put_off(view, self._stored)
+        was_weighed = bool(self._assignment) or not is_put_off
         pacing = Pacing(view, self._layout, was_weighed=was_weighed)
         await first(self._search_and_train(pacing), self._tend_blocks(on_running))
 
@@ -68,7 +73,7 @@ class Fit:
             self.is_searching = True
             await generation_steps.search(view, layout, self._blocks_back)
             self.is_searching = False
-        await self._blocks_back.wait()
+        await self._changed.until(lambda: self._blocks_back.is_set() or self._goes_on)
         if not (self._resumed or self._earned):
             await pacing.before_training()
         start = self._resumed or await epoch_start.serve(
@@ -85,6 +90,7 @@ class Fit:
         if self._must_search:
             self._writer.enter("search")
         self._blocks_back.set()
+        self._changed.notify()
         saving = functools.partial(reassigning.saving, view, assignment) if assignment else None
         await both(
             copies.copy_blocks(view, self._stored, saving), predictive_scores.fit_afresh(view, self._layout)
@@ -96,14 +102,36 @@ class Fit:
             await reassigning.hand_out(self._view, self._assignment)
         elif not self._has_loaded:
             await reassigning.bring_back(self._view, self._layout)
+        self._has_brought_back = True
+        self._view.changed.notify()
 
     async def _resume(self) -> None:
         if self._must_search or self._has_loaded:
             return
         view, layout, assignment = self._view, self._layout, self._assignment
         newest = await live_center.newest(view, layout, assignment)
+        newest = dataclasses.replace(newest, late=None) if self._earned else newest
         self._resumed = await epoch_start.serve(view, layout, newest, assignment)
+        if late := self._resumed.late:
+            stored = copies.stored_on(view)
+            if all(block in stored or self._is_in_memory(block) for block in late.blocks):
+                view.go_on("running")
+            await view.changed.until(lambda: view.state != "stalled" or self._has_brought_back)
+            self._goes_on = True
+            self._changed.notify()
         await self._note_resumption(self._resumed)
+
+    def _is_in_memory(self, block: int) -> bool:
+        return block in self._view.opened[self._view.blocks[block]].blocks
+
+    def _late_blocks(self, start: Start, handed_over: Awaitable[None]) -> list[LateBlocks]:
+        """Those that are in memory do not wait for those that are brought back."""
+        blocks = start.late.blocks if start.late else []
+        here = [block for block in blocks if self._is_in_memory(block)]
+        coming = [block for block in blocks if block not in here]
+        return [LateBlocks(here, handed_over)] * bool(here) + [
+            LateBlocks(coming, both(handed_over, self._blocks_back.wait())) for _ in coming[:1]
+        ]
 
     async def _note_resumption(self, start: Start) -> None:
         """Steps that outlive their epoch are progress. That is written down before the job would rest."""
@@ -126,6 +154,8 @@ class Fit:
         controller = view.cluster.numerics.make_controller(
             layout.problem, memory, self._writer.record.setbacks
         )
+        if start.late and start.snapshot.course:
+            controller.go_on(start.snapshot.course, start.late.blocks, start.late.lost, now())
         if earned:
             controller.finish()
         if share := time_shares.of_the_rank(view):
@@ -134,5 +164,7 @@ class Fit:
         versions = Versions(view, layout, steps, earned, self._assignment)
         self.training = Training(controller, steps, versions)
         steps.should_pause = functools.partial(pacing.is_assignment_due, controller)
-        stepping = every([steps.run(versions.wants_pin, versions.take), asyncio.Future()])
+        handing_over = asyncio.ensure_future(inheritance.hand_over(view, layout, start))
+        late = self._late_blocks(start, handing_over)
+        stepping = every([handing_over, steps.run(versions.wants_pin, versions.take, late), asyncio.Future()])
         await first(versions.run(), stepping, pacing.beside_training(steps.paused, self._assignment))

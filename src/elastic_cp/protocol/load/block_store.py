@@ -55,6 +55,7 @@ class Keeping:
         blocks = self._session.blocks
         for index in blocks.keys() - request.blocks.keys():
             del blocks[index]
+            self._session.periods.drop(index)
         for index, files in request.blocks.items():
             if files is not None:
                 blocks[index] = await (self._fetch_runs(files) if files[1:] else self._fetch(files[0]))

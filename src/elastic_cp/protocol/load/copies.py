@@ -67,6 +67,9 @@ async def places(view: View, layout: Layout, *, will_reassign: bool = True) -> l
             held[block].append(node)
     for block, nodes in shuffle_steps.drafted(view)[layout.grid].items():
         held.setdefault(block, list(nodes))
+    for node, opened in view.opened.items():
+        for block in opened.periods:
+            held.setdefault(block, [node])  # It has the block's counts, and was bringing it back.
     grid, stored = layout.grid, stored_on(view)
     files = tile_files((await job_inputs(view)).sources) if grid.in_hash_order else []
     on_disk = ranges.holders(view, files, grid.blocks) if files else stored

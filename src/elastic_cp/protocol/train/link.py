@@ -9,7 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import astuple, replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.control.tally import Tallier
+from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Plan, Proposal, Report
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging import paged
@@ -33,7 +33,6 @@ class Link:
         self._addresses = work.owners | {shard: way[0] for shard, way in work.relays.items()}
         self.sequence = work.sequence
         self._step = 0
-        self._tally = Tallier()
         self._factors: list[Array] = []
         """As of `_step`, the latest that named this block."""
         self._exchanged = session.scope.signal()
@@ -41,7 +40,15 @@ class Link:
     async def first_rows(self) -> list[Array]:
         epoch, block, sequence = self._session.epoch, self.work.block, self.work.sequence
         with span("read", block=block):
+            if self.work.is_late:  # The relays have the rows of the epoch's start.
+                return await self._gather(
+                    lambda shard: m.Read(epoch, shard, block, sequence), self.work.owners
+                )
             return await self._gather(lambda shard: self._shared(m.Read(epoch, shard, block, sequence)))
+
+    def inherit_momentum(self, momentum: Momentum) -> None:
+        if (kept := self._kept()) and _are_of_one_step(kept.snapshot, self.work.snapshot):
+            momentum.take_over(kept.momentum)
 
     async def start_from(self, factors: list[Array], momentum: Momentum) -> None:
         """Takes the first rows, in which the private ones have been refitted if the work said so."""
@@ -51,13 +58,11 @@ class Link:
             for shard, start, stop in map(astuple, self._spans[mode]):
                 refitted = m.Refitted(session.epoch, shard, {mode: paged.part(factors[mode], start, stop)})
                 await session.peers.call(session.host.me.address, refitted)
-        if (kept := self._kept()) and _are_of_one_step(kept.snapshot, work.snapshot):
-            momentum.take_over(kept.momentum)
         self._momentum = momentum
         self._take(factors, work.step, work.snapshot)
 
     async def exchange(
-        self, proposals: list[Proposal | None], report: Report, *, prompt: bool
+        self, proposals: list[Proposal | None], report: Report, *, tally: Tally, prompt: bool
     ) -> tuple[Plan | None, list[Array]]:
         """Returns the plan for the next period, if there is one, and the center's rows."""
         session, block = self._session, self.work.block
@@ -79,7 +84,6 @@ class Link:
                 with span("stage", block=block):
                     await staged
             with span("await the step", block=block):
-                tally = self._tally({block: report})
                 ready = m.Ready(session.epoch, {block: sequence}, tally, self._bytes(proposals))
                 sealed = await announce(session, ready, self.work.heads)
             if block in sealed.carried:
@@ -99,7 +103,7 @@ class Link:
 
     def _kept(self) -> KeptRows | None:
         """Of the worker that this one follows. A momentum of counts has only shared rows, so any will do."""
-        kept = self._session.kept
+        kept = {block: each for block, each in self._session.kept.items() if each.position.has_shared}
         if self._ranges and loss_of(self.work.problem).by_counts:
             return max(kept.values(), key=lambda each: each.position.step, default=None)
         own = kept.get(self.work.block)
@@ -108,7 +112,7 @@ class Link:
     def _take(self, factors: list[Array], step: int, snapshot: bytes | None) -> None:
         self._factors, self._step = factors, step
         if snapshot is not None:
-            position = AsOf(self._session.epoch.number, step, self.sequence, self._ranges)
+            position = AsOf(self._session.epoch.number, step, self.sequence, self._ranges, self.work.lineage)
             if self._ranges:
                 self._session.kept.clear()  # They are of other blocks.
             self._session.kept[self.work.block] = KeptRows(
@@ -120,9 +124,11 @@ class Link:
         way = *self.work.relays.get(read.shard, ()), self.work.owners[read.shard]
         return m.relayed(read, way[1:])
 
-    async def _gather(self, request_for: Callable[[int], Request[Rows]]) -> list[Array]:
+    async def _gather(
+        self, request_for: Callable[[int], Request[Rows]], addresses: dict[int, str] | None = None
+    ) -> list[Array]:
         """The block's layers, put together from their shards."""
-        peers, addresses = self._session.peers, self._addresses
+        peers, addresses = self._session.peers, addresses or self._addresses
         replies = await every(peers.insist(addresses[shard], request_for(shard)) for shard in addresses)
         rows = dict(zip(addresses, replies, strict=True))
         layers = [[rows[each.shard][mode] for each in spans] for mode, spans in enumerate(self._spans)]
@@ -150,5 +156,9 @@ class Link:
 
 def _are_of_one_step(snapshot: bytes, other: bytes | None) -> bool:
     """A new assignment numbers the exchanges anew."""
-    one, *others = (replace(m.Snapshot.unpacked(each), sequences=()) for each in (snapshot, other) if each)
+    one, *others = (
+        replace(m.Snapshot.unpacked(each), sequences=(), lineages=(), course=None)
+        for each in (snapshot, other)
+        if each
+    )
     return others == [one]

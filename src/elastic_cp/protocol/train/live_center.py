@@ -7,9 +7,12 @@ Rules:
 - Every shared shard comes from one step of one epoch, and that step descends from the latest version.
 - A block's private rows are kept if they are as of its last exchange up to that step. Any others are refitted
   to the shared rows before the block trains, and no version is saved until then.
+- A worker goes on with its period if that follows the block's last exchange up to that step. The other blocks
+  are late: they get new workers, while those train on.
 - Nothing is resumed from an epoch that ended by going back to a version.
 """
 
+import dataclasses
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -20,8 +23,9 @@ from msgspec.structs import replace
 from elastic_cp.protocol.assignment.range_assignment import Assignment
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import JobRecord, Layout
-from elastic_cp.protocol.epochs.messages import AsOf
+from elastic_cp.protocol.epochs.messages import AsOf, Exchange
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load import room
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.tensor.layout.ranges import Range, Stock, place_in
 
@@ -39,6 +43,18 @@ class KeptRange(NamedTuple):
     """Its place in the holder's rows, or else in the stored block's."""
 
 
+class Late(NamedTuple):
+    """The blocks of an epoch whose other workers go on."""
+
+    blocks: list[int]
+    counted: dict[int, Member]
+    """The node that has a block's counts, for all blocks but the lost."""
+
+    @property
+    def lost(self) -> list[int]:
+        return [block for block in self.blocks if block not in self.counted]
+
+
 @dataclass(frozen=True)
 class Start:
     """What an epoch's training starts from."""
@@ -50,6 +66,8 @@ class Start:
     """By block, the private rows that are to be refitted."""
     ranges: dict[int, list[KeptRange]] = field(default_factory=dict)
     """By assigned block, where its private rows come from, in order."""
+    late: Late | None = None
+    """None if all workers start anew."""
 
     @property
     def is_fresh(self) -> bool:
@@ -77,20 +95,19 @@ async def newest(view: View, layout: Layout, assignment: Assignment | None = Non
         for block, position in opened.positions.items()
         if position.epoch > record.rolled_back_in and (assignment or not position.ranges)
     ]
+    holders.sort(key=lambda each: each.position.has_shared)
     by_step = defaultdict(list)
     for holder in holders:
         if can_go_on_from(holder.position, view):
             by_step[holder.position.epoch, holder.position.step].append(holder)
     shared = [shard for shard in range(sharding.count) if not sharding.is_private(shard)]
-    for (epoch, _), alike in sorted(by_step.items(), reverse=True):
+    for _, alike in sorted(by_step.items(), reverse=True):
         if (sources := _sources(view, shared, alike)) is None:
             continue
         encoded = await view.call(alike[0].node, m.RecallSnapshot(view.epoch, alike[0].block))
         snapshot = m.Snapshot.unpacked(encoded)
         exact = {
-            each.block: each
-            for each in holders
-            if each.position.epoch == epoch and each.position.sequence == snapshot.sequences[each.block]
+            each.block: each for each in holders if each.position.exchange == _last(snapshot, each.block)
         }
         if assignment:
             others = [each for _, group in sorted(by_step.items(), reverse=True) for each in group]
@@ -102,8 +119,45 @@ async def newest(view: View, layout: Layout, assignment: Assignment | None = Non
         if not lost or layout.problem.has_private_slices:  # No other mode's rows can be refitted.
             sources |= {shard: near[block] for shard, block in private.items() if block in near}
             sizes = layout.layer_sizes[mode]
-            return Start(snapshot, sources, {block: (m.Run(mode, 0, sizes[block]),) for block in lost})
+            start = Start(snapshot, sources, {block: (m.Run(mode, 0, sizes[block]),) for block in lost})
+            return _with_the_survivors(view, layout, start)
     return from_the_ledger(record, layout, assignment)
+
+
+def _last(snapshot: m.Snapshot, block: int) -> Exchange | None:
+    """An assignment may have had other blocks."""
+    return (
+        Exchange(snapshot.lineages[block], snapshot.sequences[block])
+        if block < len(snapshot.lineages)
+        else None
+    )
+
+
+def _with_the_survivors(view: View, layout: Layout, start: Start) -> Start:
+    """A block whose counts go to another node begins a new lineage, in which no earlier worker goes on."""
+    snapshot = start.snapshot
+    if snapshot.course is None or not room.all_fits(view, layout.memory):
+        return start
+    counted: dict[int, Member] = {}
+    working = set()
+    for node, opened in view.opened.items():
+        for block, period in opened.periods.items():
+            if period.after == _last(snapshot, block) and (
+                node == view.blocks[block] or block not in counted
+            ):
+                counted[block] = node
+                if node == view.blocks[block] and period.goes_on and period.is_last == snapshot.has_ended:
+                    working.add(block)
+    late = Late([block for block in range(len(view.blocks)) if block not in working], counted)
+    if snapshot.has_ended:
+        return dataclasses.replace(start, late=late)
+    if not working:
+        return start
+    lineages = tuple(
+        own if counted.get(block) == view.blocks[block] else view.epoch.number
+        for block, own in enumerate(snapshot.lineages)
+    )
+    return dataclasses.replace(start, snapshot=replace(snapshot, lineages=lineages), late=late)
 
 
 def _for_blocks(snapshot: m.Snapshot, layout: Layout) -> m.Snapshot:
@@ -155,6 +209,8 @@ def _unfitted(
 def can_go_on_from(position: AsOf, view: View) -> bool:
     """The latest version's own step counts too, if a part of that version is lost."""
     record = view.writer.record
+    if not position.has_shared:
+        return False
     if (latest := record.latest) and position.step == latest.step and position.epoch >= latest.epoch:
         return is_newer(position, record) or bool(view.inventory.missing(latest.shards))
     return is_newer(position, record)

@@ -6,8 +6,9 @@ from typing import TypeAlias
 import msgspec
 import numpy as np
 
+from elastic_cp.model.control.controller import Course
 from elastic_cp.model.control.tally import Tally
-from elastic_cp.model.exchange import Baseline, Plan, Proposal, Rule, Score
+from elastic_cp.model.exchange import Baseline, Plan, Proposal, Rule, Score, Verdict
 from elastic_cp.model.paging.paged import part
 from elastic_cp.model.prediction.held_out import HoldingOut
 from elastic_cp.model.prediction.interval import HeldOut
@@ -15,6 +16,7 @@ from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import Schema
@@ -35,6 +37,17 @@ class Snapshot(msgspec.Struct, frozen=True):
     """Of training since the latest version."""
     sealed_in: int = 0
     """The epoch of the step, if it is newer than the latest version."""
+    lineages: tuple[int, ...] = ()
+    """By block, as in `Exchange`."""
+    course: Course | None = None
+    """If the workers can go on from this step in another epoch."""
+    verdict: Verdict = Verdict.CONTINUE
+    doubt: str | None = None
+
+    @property
+    def has_ended(self) -> bool:
+        """Then all that is left is to refit the blocks that were away, and to save."""
+        return self.verdict is not Verdict.CONTINUE
 
     def packed(self) -> bytes:
         """Every worker gets it at every step, and most of the sequence numbers are equal."""
@@ -134,7 +147,8 @@ class Work(Request[None], frozen=True):
     block: int
     sequence: int
     owners: dict[int, str]
-    plan: Plan
+    plan: Plan | None
+    """None after the last step."""
     relays: dict[int, tuple[str, ...]]
     """By shard, those on the way to the owner, if there are any."""
     heads: tuple[Head, ...]
@@ -144,6 +158,26 @@ class Work(Request[None], frozen=True):
     """As of that step, from which the epoch starts."""
     refit: tuple[Run, ...]
     """Those of the block's private rows that are not as of that step."""
+    lineage: int = 0
+    outlives: bool = False
+    """Whether its periods are to run on when the epoch ends."""
+    goes_on: bool = False
+    """Whether the block's worker has a period from an earlier epoch, which takes the place of the plan."""
+    is_late: bool = False
+    """Whether `step` has let it in after the epoch's start."""
+    inherits: bool = False
+    """Whether the center and the controller have an earlier worker's counts and progress estimate."""
+
+
+class BackUp(Request[None], frozen=True):
+    """To another node than the block's: keep a copy of its final private rows, until they are saved."""
+
+    epoch: Epoch
+    block: int
+    position: AsOf
+    address: str
+    mode: int
+    shard: int
 
 
 class Hurry(Request[None], frozen=True):
@@ -168,6 +202,8 @@ class Apply(Request[None], frozen=True):
     """Keep the rows as of this step, to be saved and scored."""
     unpin: bool = False
     """No save is under way, so rows that were pinned can go."""
+    admitted: tuple[int, ...] = ()
+    """Blocks whose workers start from the rows as of this step."""
 
 
 class SavedShards(msgspec.Struct, frozen=True):

@@ -125,6 +125,10 @@ class Owner:
             self._unread[block] = rows
         self._applied.notify()
 
+    def admit(self, blocks: Iterable[int]) -> None:
+        """Their first read is of the present rows."""
+        self._unread |= {block: self.rows for block in blocks if block in self.sequences}
+
     def replace_rows(self, rows: Rows) -> None:
         """For private rows, between their block's first read and its first exchange."""
         self.rows = rows

@@ -5,14 +5,15 @@ zone but the owner's. Otherwise a shard that many nodes touch has a relay in eac
 its owner's column. So a worker talks to its row, and an owner to its column.
 """
 
+import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from elastic_cp.protocol.core import placement, tree
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.train.messages import Relays
+from elastic_cp.protocol.train.messages import Head, Relays
 
 LEAST_SUMMED_BYTES = 250_000
 """Of the shared rows. Fewer cross a link within a zone sooner than they take another hop."""
@@ -37,6 +38,14 @@ class Routes:
                         self.of_block[block][shard] = relay, *self.of_block[block].get(shard, ())
                         level.setdefault(relay, []).append(block)
                 self.of_shard[shard] += (level,)
+
+
+def heads(view: View) -> list[tuple[Head, ...]]:
+    """By block, the nodes that pass its announcements up the tree."""
+    paths = [view.down.tree.path(view.cluster.host.me.address, node.address)[::-1] for node in view.blocks]
+    below = Counter(itertools.chain(*paths))
+    speakers = {address for path in paths for address in path[1:]}
+    return [tuple(Head(node, below[node]) for node in path if node in speakers) for path in paths]
 
 
 def _sums_by_place(view: View) -> bool:

@@ -154,6 +154,7 @@ class Serving:
                     proposals = await self._proposals(shard, request, exchanges)
                     merge = functools.partial(self._merge, request.rule, owner.rows, proposals)
                     owner.advance(exchanges, await self._session.soon(merge, size_of(proposals)))
+            owner.admit(request.admitted)
             if request.pin:
                 owner.pin(request.step)
             elif request.unpin:

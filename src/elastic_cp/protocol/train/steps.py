@@ -6,32 +6,37 @@ Rules:
   with the answer to the node's own worker if no other node waits for it, and else as a call.
 - A step that carries the order to save reaches every owner, so all shards are pinned as of that one step.
 - No step carries that order while some block's private rows are yet to be fitted.
+- A late block is let in by a step that names no exchange, and its worker starts from that step's rows.
+- The last exchanges do not wait for a block that is away. It is refitted to their shared rows when it is
+  back, and only then does a step pin the final center.
 """
 
 import asyncio
+import dataclasses
 import itertools
 import math
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from elastic_cp.model.control.controller import GRACE, Controller
+from elastic_cp.model.control.controller import GRACE, Controller, outlives_epochs
 from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.control.tally import Tally
-from elastic_cp.model.exchange import Decision, Verdict
+from elastic_cp.model.exchange import Decision, Rule, Verdict
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.live_center import Start
-from elastic_cp.protocol.train.routes import Routes
+from elastic_cp.protocol.train.routes import Routes, heads
 
-_Calls: TypeAlias = list[tuple[Member, m.Apply | m.Hurry]]
+_Calls: TypeAlias = list[tuple[Member, m.Apply | m.Hurry | m.BackUp]]
 
 
 class Diverged(Exception):
@@ -50,6 +55,12 @@ class Pin:
     named: frozenset[int]
     """The blocks whose exchanges are in the step."""
     doubt: str | None = None
+
+
+class LateBlocks(NamedTuple):
+    blocks: list[int]
+    are_ready: Awaitable[object]
+    """Until their nodes have their entries and their counts."""
 
 
 class Steps:
@@ -72,7 +83,16 @@ class Steps:
         self.step = start.snapshot.step
         self._start = start
         self._resumable = resumable
-        self._unfitted = set(start.unfitted)
+        self._outlives = resumable and outlives_epochs(layout.problem) and not start.ranges
+        self._away = set(start.late.blocks if start.late else ())
+        self._unfitted = {*start.unfitted, *self._away}
+        self._latest = start.snapshot
+        """As of the latest step that named exchanges."""
+        if start.late is None:
+            course = controller.course() if self._outlives else None
+            lineages = (view.epoch.number,) * count
+            self._latest = replace(start.snapshot, lineages=lineages, course=course, verdict=Verdict.CONTINUE)
+        self._stepped = Signal()
         self._view = view
         self._layout = layout
         self._controller, self._held_up_s = controller, view.writer.held_up_s()
@@ -87,33 +107,26 @@ class Steps:
         self._last_steps = [0] * len(self._nodes)
         self._homes = [place.get(node.address) for node in view.blocks]
         self._owners = [view.owners_of([block]) for block in range(count)]
+        self._routes, self._heads = Routes(view), heads(view)
+        self._refitted: set[int] = set()
+        """The blocks whose workers have ended."""
+        self._has_pinned_the_end = False
         self._touched = [sorted({place[address] for address in owners.values()}) for owners in self._owners]
 
-    async def run(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
+    async def run(
+        self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None], late: Sequence[LateBlocks] = ()
+    ) -> None:
         """Starts the workers and seals steps. After the last it goes on delivering, until it is cancelled."""
-        plan, problem, epoch = self._controller.plan, self._layout.problem, self._view.epoch
-        view, relays = self._view, Routes(self._view).of_block
-        me = view.cluster.host.me.address
-        paths = [view.down.tree.path(me, node.address)[::-1] for node in view.blocks]
-        below = Counter(itertools.chain(*paths))
-        speakers = {address for path in paths for address in path[1:]}
-        step, snapshot = self.step, self._start.snapshot.packed() if self._resumable else None
-
-        def work(block: int) -> m.Work:
-            head = tuple(m.Head(node, below[node]) for node in paths[block] if node in speakers)
-            sequence, owners, refit = (
-                self.sequences[block],
-                self._owners[block],
-                self._start.unfitted.get(block, ()),
-            )
-            return m.Work(
-                epoch, problem, block, sequence, owners, plan, relays[block], head, step, snapshot, refit
-            )
+        present = [block for block in range(len(self.sequences)) if block not in self._away]
+        first_calls = self._orders(present, is_late=False)
 
         async def keep_working() -> None:
-            await view.calls([(node, work(block)) for block, node in enumerate(view.blocks)])
+            first = self._until_refitted(present, self._view.calls(first_calls))
+            await every([first, *(self._until_refitted(each.blocks, self._let_in(each)) for each in late)])
             if self._is_pausing:
                 self.paused.set()
+            elif self._latest.has_ended and not self._has_pinned_the_end:
+                self._pin_the_end(pinned)
 
         try:
             await every([self._keep_sealing(wants_pin, pinned), self._deliver(), keep_working()])
@@ -121,6 +134,97 @@ class Steps:
             self.closed = True
             for signal in self._sealed:
                 signal.notify()
+
+    def _orders(self, blocks: Iterable[int], *, is_late: bool) -> list[tuple[Member, m.Work]]:
+        view, latest = self._view, self._latest
+        snapshot = latest.packed() if self._resumable else None
+        has_counts = latest.course is not None and latest.course.running.mass is not None
+        return [
+            (
+                view.blocks[block],
+                m.Work(
+                    view.epoch,
+                    self._layout.problem,
+                    block,
+                    self.sequences[block],
+                    self._owners[block],
+                    None if latest.has_ended else self._controller.plan,
+                    self._routes.of_block[block],
+                    self._heads[block],
+                    self.step,
+                    snapshot,
+                    self._start.unfitted.get(block, ()),
+                    latest.lineages[block],
+                    outlives=self._outlives,
+                    goes_on=bool(self._start.late) and not is_late,
+                    is_late=is_late,
+                    inherits=is_late and has_counts and not latest.has_ended,
+                ),
+            )
+            for block in blocks
+        ]
+
+    async def _let_in(self, late: LateBlocks) -> None:
+        await late.are_ready
+        await self._stepped.until(lambda: self._latest.has_ended or self._controller.takes_late_blocks)
+        self._away.difference_update(late.blocks)
+        self._controller.admit(late.blocks)
+        nodes = sorted({node for block in late.blocks for node in self._touched[block]})
+        admitting = self._empty_step(nodes, admitted=tuple(late.blocks))
+        self._latest = replace(self._latest, step=self.step, sealed_in=self._view.epoch.number)
+        orders = self._orders(late.blocks, is_late=True)
+        await self._view.calls(admitting)
+        await self._view.calls(orders)
+
+    async def _until_refitted(self, blocks: Sequence[int], working: Awaitable[object]) -> None:
+        """Their final rows are copied to another machine, if the save has yet to wait for other blocks."""
+        await working
+        self._refitted.update(blocks)
+        if (
+            self._latest.has_ended
+            and not self._has_pinned_the_end
+            and len(self._refitted) < len(self.sequences)
+        ):
+            self._outbox.put_nowait([call for block in blocks for call in self._backing_up(block)])
+
+    def _backing_up(self, block: int) -> _Calls:
+        view, mode, node = self._view, self._layout.problem.slice_mode, self._view.blocks[block]
+        later = itertools.chain(view.blocks[block:], view.blocks, view.members)
+        other = next(each for each in later if each.machine != node.machine)
+        position = AsOf(view.epoch.number, 0, self.sequences[block], (), self._latest.lineages[block], False)
+        shard, *more = self._layout.sharding.layer_shards(block, mode)
+        if more or ((kept := view.opened[other].positions.get(block)) and kept.exchange == position.exchange):
+            return []
+        return [(other, m.BackUp(view.epoch, block, position, node.address, mode, shard))]
+
+    def _pin_the_end(self, pinned: Callable[[Pin], None]) -> None:
+        self.saving = True
+        self._outbox.put_nowait(self._empty_step(range(len(self._nodes)), pin=True))
+        pinned(self._pin(()))
+
+    def _empty_step(
+        self, nodes: Iterable[int], *, pin: bool = False, admitted: tuple[int, ...] = ()
+    ) -> _Calls:
+        self.step += 1
+        calls: _Calls = []
+        for node in nodes:
+            after, self._last_steps[node] = self._last_steps[node], self.step
+            step = m.Apply(self._view.epoch, self.step, after, Rule(), (), pin, admitted=admitted)
+            calls.append((self._nodes[node], step))
+        return calls
+
+    def _pin(self, named: Iterable[int]) -> Pin:
+        latest = self._latest
+        assert latest.controller is not None
+        return Pin(
+            self.step,
+            latest.sequences,
+            latest.controller,
+            latest.bytes_exchanged,
+            latest.verdict,
+            frozenset(named),
+            latest.doubt,
+        )
 
     async def ready(self, request: m.Ready) -> m.Sealed:
         block, sequence = next(iter(request.exchanges.items()))
@@ -135,6 +239,10 @@ class Steps:
         return self._answers[block].for_blocks(request.exchanges)
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
+        if self._latest.has_ended:
+            return
+        if not self._controller.plan.passes:
+            self._outbox.put_nowait(self._hurries(()))
         cut_short = await self._hurry_the_late() if self._controller.plan.brief else set()
         while True:
             self._allow_for_stalls()
@@ -154,22 +262,14 @@ class Steps:
             is_worth_saving = decision.may_save and is_whole and not (self._unfitted or decision.plan.final)
             can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
             self._is_pausing = not final and self.should_pause(tally) and can_pause
-            pin = final or (is_worth_saving and not self._is_pausing and wants_pin())
+            self._has_pinned_the_end = final and not self._away
+            pin = self._has_pinned_the_end or (
+                is_worth_saving and not (final or self._is_pausing) and wants_pin()
+            )
             final |= self._is_pausing
             self._seal(sorted(tally.work), decision, pin=pin, final=final)
             if pin:
-                memory = self._controller.memory()
-                pinned(
-                    Pin(
-                        self.step,
-                        tuple(self.sequences),
-                        memory,
-                        self.bytes_exchanged,
-                        decision.verdict,
-                        frozenset(tally.work),
-                        decision.doubt,
-                    )
-                )
+                pinned(self._pin(tally.work))
             if final:
                 return
 
@@ -212,22 +312,36 @@ class Steps:
         if not decision.plan.passes:
             calls += self._hurries(blocks)
         self._outbox.put_nowait(calls)
+        self._note_step(decision)
         # Workers are woken after the outbox, since they have to wait for the owners anyway.
-        snapshot = self._snapshot() if decision.may_save and self._resumable else None
+        snapshot = self._latest.packed() if decision.may_save and self._resumable else None
         answer = m.Sealed(self.step, None if final else decision.plan, common, carried, snapshot)
         for block in blocks:
             self._answers[block] = answer
             self._sealed[block].notify()
 
-    def _snapshot(self) -> bytes:
-        return m.Snapshot(
+    def _note_step(self, decision: Decision) -> None:
+        epoch, lineages = self._view.epoch.number, self._latest.lineages
+        if decision.verdict is not Verdict.CONTINUE and self._away:  # Any rows that they have are not final.
+            mode = self._layout.problem.slice_mode
+            whole: dict[int, tuple[m.Run, ...]] = {
+                block: (m.Run(mode, 0, self._layout.layer_sizes[mode][block]),) for block in self._away
+            }
+            self._start = dataclasses.replace(self._start, unfitted=whole)
+            lineages = tuple(epoch if block in whole else own for block, own in enumerate(lineages))
+        self._latest = m.Snapshot(
             self.step,
             tuple(self.sequences),
             self._controller.memory(),
             self.bytes_exchanged,
             now() - self.saved_at,
-            self._view.epoch.number,
-        ).packed()
+            epoch,
+            lineages,
+            self._controller.course() if self._outlives and not self._is_pausing else None,
+            decision.verdict,
+            decision.doubt,
+        )
+        self._stepped.notify()
 
     async def _deliver(self) -> None:
         """A slow node holds up no other's steps."""

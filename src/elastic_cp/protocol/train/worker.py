@@ -1,18 +1,32 @@
-"""A node's blocks in one epoch: training on them, exchanging with the center, and scoring versions."""
+"""A node's blocks in one epoch: training on them, exchanging with the center, and scoring versions.
+
+Rules:
+- A period belongs to the exchange that it follows, and not to an epoch. It begins in the very moment in
+  which the worker takes that exchange's rows.
+- Its outcome is worked out once. An epoch that resumes from that same exchange stages it again.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import cast
 
 import numpy as np
 
 from elastic_cp.model.block import Array, run_of_slices
+from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.paging.paged import flushed, is_paged
 from elastic_cp.model.prediction.held_out import validated_blocks
 from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.training.replica import Replica
+from elastic_cp.model.training.momentum import Momentum
+from elastic_cp.model.training.replica import CountingReplica, Replica
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.core.tasks import Scope, both
 from elastic_cp.protocol.core.timeline import span
-from elastic_cp.protocol.epochs.session import KeptRows, Session
+from elastic_cp.protocol.epochs.messages import Exchange
+from elastic_cp.protocol.epochs.periods import Outcome, Period, Worker
+from elastic_cp.protocol.epochs.session import KeptRows, Session, Span
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Rows, in_memory
@@ -28,45 +42,112 @@ class Working:
         self._links: dict[int, Link] = {}
         self._started = session.scope.signal()
         self._hurried: set[tuple[int, int]] = set()
+        self._workers: dict[int, tuple[Worker, int]] = {}
+        """By block, with the exchange that each is working toward."""
+        self._adopted: dict[int, Replica] = {}
+        """By block, those from an earlier epoch."""
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block
         link = self._links[block] = Link(session, request)
         self._started.notify()
-        replica, factors = await both(self._replica(request.problem, block), link.first_rows())
-        mode = request.problem.slice_mode
-        if is_paged(factors[mode]) and not is_paged(session.blocks[block].block.indices):
-            factors[mode] = await session.threads.compute(lambda: np.asarray(factors[mode]))
-        if request.refit:
-            factors = await self._refit(request, replica, factors)
-        await link.start_from(factors, replica.momentum)
-
-        async def train(plan: Plan, factors: list[Array]) -> tuple[list[Proposal | None], Report]:
-            def stopped() -> bool:
-                return session.scope.closed or (block, link.sequence + 1) in self._hurried
-
-            def run() -> tuple[list[Proposal | None], Report]:
-                proposals, report = replica.train(plan, factors, stopped)
-                if own := proposals[mode]:
-                    flushed(own.rows)
-                return proposals, report
-
-            if plan.passes:
-                with span("train", block=block):
-                    period = await session.threads.compute(run)
-                if not stopped() or (plan.brief and not session.scope.closed):
-                    if (report := period[1]).entries and report.seconds and not plan.refit:
-                        session.paces = [*session.paces[-2:], report.entries / report.seconds]
-                    return period
-            return [None] * len(factors), Report()
-
-        plan: Plan | None = request.plan
-        while plan is not None:
+        if request.goes_on:
+            earlier = session.periods.by_block[block].worker
+            assert earlier is not None
+            worker, self._adopted[block] = earlier, earlier.replica
+            self._workers[block] = worker, link.sequence + 1
+            worker.is_hurried |= (block, link.sequence + 1) in self._hurried
+            factors = await link.first_rows()
+        else:
+            worker, factors = await self._new_worker(link)
+        if request.refit and worker.refitting:
+            mode = request.problem.slice_mode
+            factors[mode] = (await worker.scope.outcome(worker.refitting))[mode]
+        await link.start_from(factors, worker.replica.momentum)
+        worker.refitting = None
+        while (plan := worker.plan) and worker.training:
+            proposals, report, tally = await worker.scope.outcome(worker.training)
+            if report.entries and report.seconds and not plan.refit:
+                session.paces = [*session.paces[-2:], report.entries / report.seconds]
             prompt = plan.barrier or plan.prompt
-            plan, factors = await link.exchange(*await train(plan, factors), prompt=prompt)
+            plan, factors = await link.exchange(proposals, report, tally=tally, prompt=prompt)
+            self._begin_period(link, worker, plan, factors)
+
+    async def _new_worker(self, link: Link) -> tuple[Worker, list[Array]]:
+        """With its first period begun, and the rows that it has read."""
+        session, work, mode = self._session, link.work, link.work.problem.slice_mode
+        inherited = session.periods.by_block.get(work.block)
+        if inherited:
+            inherited.stop()
+        replica, factors = await both(self._replica(work.problem, work.block), link.first_rows())
+        is_in_memory = not is_paged(session.blocks[work.block].block.indices)
+        if is_paged(factors[mode]) and is_in_memory:
+            factors[mode] = await session.threads.compute(lambda: np.asarray(factors[mode]))
+        link.inherit_momentum(replica.momentum)
+        if work.inherits:
+            assert inherited is not None
+            cast(CountingReplica, replica).counts = inherited.counts
+        scope = Scope() if work.outlives and is_in_memory else session.scope
+        worker = Worker(replica, Tallier([work.block] * work.inherits), scope)
+        if work.refit:
+            worker.refitting = scope.spawn(self._refit(work, replica, factors, lambda: scope.closed))
+        self._begin_period(link, worker, work.plan, factors)
+        return worker, list(factors)
+
+    def _begin_period(self, link: Link, worker: Worker, plan: Plan | None, factors: list[Array]) -> None:
+        block, periods = link.work.block, self._session.periods.by_block
+        worker.plan, worker.is_hurried = plan, (block, link.sequence + 1) in self._hurried
+        worker.training = (
+            worker.scope.spawn(self._train(link.work, worker, plan, factors, worker.refitting))
+            if plan
+            else None
+        )
+        self._workers[block] = worker, link.sequence + 1
+        if worker.scope is self._session.scope:
+            periods.pop(block, None)
+        else:
+            counts = cast(CountingReplica, worker.replica).counts
+            periods[block] = Period(Exchange(link.work.lineage, link.sequence), counts, worker)
+
+    async def _train(
+        self,
+        work: m.Work,
+        worker: Worker,
+        plan: Plan,
+        factors: list[Array],
+        refitting: "asyncio.Task[list[Array]] | None",
+    ) -> Outcome:
+        def stopped() -> bool:
+            return worker.scope.closed or worker.is_hurried
+
+        def run() -> tuple[list[Proposal | None], Report]:
+            proposals, report = worker.replica.train(plan, factors, stopped)
+            if own := proposals[work.problem.slice_mode]:
+                flushed(own.rows)
+            return proposals, report
+
+        factors = await refitting if refitting else factors
+        proposals: list[Proposal | None] = [None] * len(factors)
+        report = Report()
+        if plan.passes:
+            with span("train", block=work.block):
+                period = await self._session.threads.compute(run)
+            if plan.brief or not worker.is_hurried:
+                proposals, report = period
+        return Outcome(proposals, report, worker.tallier({work.block: report}))
 
     async def hurry(self, request: m.Hurry) -> None:
         self._hurried.add((request.block, request.sequence))
+        worker, sequence = self._workers.get(request.block, (None, None))
+        if worker and sequence == request.sequence:
+            worker.is_hurried = True
+
+    async def back_up(self, request: m.BackUp) -> None:
+        recall = m.Recall(request.epoch, request.block, request.shard)
+        rows = (await self._session.peers.insist(request.address, recall))[request.mode]
+        spans = [*[list[Span]()] * request.mode, [Span(request.shard, 0, len(rows))]]
+        factors = [*[rows[:0]] * request.mode, rows]
+        self._session.kept[request.block] = KeptRows(request.position, b"", spans, factors, Momentum())
 
     async def score(self, request: m.ScoreBlock) -> Score:
         await self._started.until(lambda: request.block in self._links)
@@ -91,12 +172,14 @@ class Working:
             raise Refused("stale", f"the rows of block {block} have been assigned anew")
         return self._session.kept[block]
 
-    async def _refit(self, work: m.Work, replica: Replica, factors: list[Array]) -> list[Array]:
+    async def _refit(
+        self, work: m.Work, replica: Replica, factors: list[Array], stopped: Callable[[], bool]
+    ) -> list[Array]:
         session, mode = self._session, work.problem.slice_mode
         held, numerics = session.blocks[work.block], session.numerics
 
         def refitted(replica: Replica, factors: list[Array]) -> Array:
-            return numerics.refit_private(work.problem, replica, factors, lambda: session.scope.closed)
+            return numerics.refit_private(work.problem, replica, factors, stopped, work.plan is None)
 
         def only(run: m.Run, by_mode: list[Array]) -> list[Array]:
             return list((dict(enumerate(by_mode)) | run.of(by_mode)).values())
@@ -136,4 +219,4 @@ class Working:
                     lambda: session.numerics.make_replica(problem, index, held.block, held.margins)
                 )
 
-        return await session.scope.once(("replica", index), make)
+        return self._adopted.get(index) or await session.scope.once(("replica", index), make)
