@@ -2,14 +2,11 @@
 
 import asyncio
 
-import pytest
-
 from tests.simulation import users
 from tests.simulation.scenarios import followers, play
 from tests.simulation.world import World
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each failure drops the period under way")
 def test_a_fit_ends_although_its_periods_outlast_the_gaps_between_kills():
     has_ended = []
 
