@@ -28,4 +28,4 @@ The center is the sum of every block's latest counts. So the counts of a lost bl
 - The controller's whole state travels with each step, so a new coordinator goes on without a step of every block.
 - A block that is back is let in by a step that names no exchange, and reads the rows as of that step.
 - Blocks that were lost together share their counts by their sizes. The sum stays exact, and once one of them has exchanged, the others must too before the fit converges.
-- The last step does not wait for a block that is away. That block is refitted to the final rows when it is back, and meanwhile each finished block's rows are copied to a second node. A failure during the last save then costs a reopening and the save.
+- The last step does not wait for a block that is away. That block makes its last refit as an exchange of its own when it is back, and meanwhile each finished block's rows are copied to a second node. A failure during the last save then costs a reopening and the save.

@@ -156,6 +156,13 @@ def a_resumption_with_other_private_rows(story):
     story["refitted"].clear()
 
 
+@breaks("P2 the center holds each block's counts once")
+def a_block_that_is_counted_twice(story):
+    for event in story.where("step", job=story.warm):
+        if event["rule"]["mass"] is not None:
+            event["rule"]["mass"] = 4 / 3 * event["rule"]["mass"]
+
+
 @breaks("P2 every owner gets the same weights")
 def other_weights_for_one_owner(story):
     story.repeat(story.in_first_epoch("step")[0], rule={})

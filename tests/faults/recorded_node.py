@@ -339,8 +339,8 @@ class RecordedNode(Node):
         if isinstance(request, RunTrial):
             await self._wait_while(f"generation-{request.generation}")
         if isinstance(request, m.Work):  # No reply to `Ready` has told of this plan.
-            self._plans[request.epoch.job] = request.plan
-            if request.plan.final:
+            self._plans[request.epoch.job] = request.plan or Plan()
+            if request.plan and request.plan.final:
                 await self._wait_while("brake")
         if isinstance(request, m.Serve):
             await self._wait_while(f"rank-{request.problem.settings.rank}")
@@ -402,6 +402,11 @@ class RecordedNode(Node):
                 shared = [shard for shard in request.shards if not sharding.is_private(shard)]
                 first_rows = request.warm_start and request.warm_start.name
                 fields = {"problem": request.problem, "rank": request.problem.settings.rank}
+                fields["sequences"] = {
+                    block: sequence
+                    for shard, order in request.shards.items()
+                    for block, sequence in zip(sharding.blocks_of(shard), order.sequences, strict=True)
+                }
                 write("serve", **_epoch(epoch), **fields, shared=shared, first_rows=first_rows, cut=cut)
             case JoinRanges(epoch=epoch, ranges=ranges):
                 self._ranges[epoch] = ranges
@@ -414,6 +419,8 @@ class RecordedNode(Node):
                     shards=list(request.owners),
                     step=request.step,
                     plan=request.plan,
+                    goes_on=request.goes_on,
+                    is_late=request.is_late,
                     refit=[(run.start, run.stop) for run in request.refit],
                 )
             case m.Refitted(epoch=epoch, shard=shard, rows=rows):
@@ -428,7 +435,14 @@ class RecordedNode(Node):
             case m.Stage(epoch=epoch) if epoch in self._opened:  # A restarted node refuses a retry.
                 write("staged", **_exchange(request), part=request.part)
             case m.Apply(epoch=epoch, step=step, rule=rule, exchanges=exchanges):
-                write("step", **_epoch(epoch), step=step, rule=rule, exchanges=exchanges)
+                write(
+                    "step",
+                    **_epoch(epoch),
+                    step=step,
+                    rule=rule,
+                    exchanges=exchanges,
+                    admitted=request.admitted,
+                )
 
     def _cut(self, serve):
         """The stored blocks' private shards are numbered from the same place as the epoch's."""

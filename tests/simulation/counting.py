@@ -65,7 +65,7 @@ def numerics(witness, spend):
         initial_rows=initial_rows,
         merge=merge,
         combine=combine,
-        refit_private=lambda problem, replica, factors, stopped, final: replica.refit(factors),
+        refit_private=lambda problem, replica, factors, stopped: replica.refit(factors),
         make_controller=Controller,
         make_searcher=lambda *arguments: Searcher(*arguments, spend),
         objective=objective,
@@ -212,7 +212,8 @@ class Controller:
         return set(range(len(self._exchanges))) - (self._late if self.takes_late_blocks else self._away)
 
     def step(self, tally, now):
-        assert self._awaited().issubset(tally.work) or not self.plan.barrier, "a barrier left a block out"
+        waits = self.plan.barrier and not self._refitted
+        assert self._awaited().issubset(tally.work) or not waits, "a barrier left a block out"
         full = len(tally.work) == len(self._exchanges) - len(self._away)
         self._steps += 1
         self._late -= tally.work.keys()
@@ -236,10 +237,12 @@ class Controller:
 
     def course(self):
         running = Running(1.0, None, np.ones(self._settings.rank) if any(self._exchanges) else None)
+        running.stopping = self._refitted
         return Course(self.plan, running, Lateness(0, 0.0, 1.0).state(), NO_HISTORY)
 
     def go_on(self, course, away, lost, now):
         self.plan, self._away, self._late = course.plan, set(away), set(away)
+        self._refitted = course.running.stopping
 
     @property
     def takes_late_blocks(self):

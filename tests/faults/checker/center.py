@@ -22,6 +22,7 @@ from tests.faults.record import has_sketch, sketch
 
 KINDS = ("serve", "work", "start", "sent", "staged", "step", "read", "collected", "refitted")
 REFITTED = "P2 lost private rows are refitted"
+ONCE = "P2 the center holds each block's counts once"
 KEPT = "P2 an assigned slice keeps its row, or is refitted"
 
 
@@ -70,6 +71,17 @@ def check(record, ledger, findings):
     return {version: centers.get(origin) for version, origin in origins.items()}
 
 
+def goes_on(events):
+    """Whether the epoch's workers go on from an earlier one's. Its late blocks are then let in by steps."""
+    return any(event["goes_on"] or event["is_late"] for event in events["work"])
+
+
+def first_step(events):
+    if steps := [event["step"] for event in events["work"] if not event["is_late"]]:
+        return max(steps)
+    return min((event["step"] - 1 for event in events["step"]), default=0)
+
+
 class Replay:
     def __init__(self, name, events, findings):
         self._owners = {event["shard"]: event["node"] for event in events["start"]}
@@ -80,7 +92,10 @@ class Replay:
         self._cut = {shard: runs for event in events["serve"] for shard, runs in event["cut"].items()}
         self._shards_of = {event["block"]: event["shards"] for event in events["work"]}
         self._sequences = {event["block"]: event["sequence"] for event in events["work"]}
-        self.first_step = max((event.get("step", 0) for event in events["work"]), default=0)
+        self.first_step = first_step(events)
+        self.goes_on = goes_on(events)
+        if self.goes_on:  # A late block may never get its worker.
+            self._sequences = {b: own for event in events["serve"] for b, own in event["sequences"].items()}
         self.history = {}
         """By step: the rows and the sequence numbers."""
         self._unfitted = set()
@@ -141,6 +156,8 @@ class Replay:
         begun = [differing(rows) for rows, sequences in states if sequences.items() < self._sequences.items()]
         found += [shards for shards in begun if found and not shards & shared]
         self._unfitted = min(found, key=len, default=set())
+        if self.goes_on:  # Nobody has read the rows of a block that was never let in.
+            self.rows = next((rows for rows, own in states[::-1] if own == self._sequences), {}) | self.rows
 
     def _check_kept(self, earlier):
         mode = self._problem.slice_mode
@@ -155,8 +172,14 @@ class Replay:
     def steps(self):
         """Applies the steps in order, and yields the number of each."""
         self._collect_parts()
+        admitted = {block: event["step"] for event in self._events["step"] for block in event["admitted"]}
         for block, sequence in self._sequences.items():
-            self._check_reads(block, sequence)
+            if block in admitted:  # It inherits from the first rows, and starts from later ones.
+                self._reads[block, sequence] = [
+                    e for e in self._reads[block, sequence] if not self._has_read(e)
+                ]
+            else:
+                self._check_reads(block, sequence)
         for event in self._events["refitted"]:
             self.rows[event["shard"]] = event["rows"]
             self._unfitted.discard(event["shard"])
@@ -171,6 +194,10 @@ class Replay:
             exchanges[event["step"]].update(map(tuple, event["exchanges"]))
         for step in sorted(rules):
             self._apply(Rule(**rules[step]), sorted(exchanges[step]))
+            for block in (block for block, its_step in admitted.items() if its_step == step):
+                self._check_reads(block, self._sequences[block])
+                self._findings.seen["blocks that joined late"] += 1
+            self._check_mass(Rule(**rules[step]), step)
             self.history[step] = (dict(self.rows), dict(self._sequences))
             yield step
 
@@ -251,12 +278,23 @@ class Replay:
 
     def _check_reads(self, block, sequence):
         for event in self._reads.pop((block, sequence), ()):
-            rows = self.rows.get(event["shard"])
             self._require(
-                rows is not None and has_sketch(rows, event["sketch"]),
+                self._has_read(event),
                 "P2 rows that are read hold each exchange once",
                 f"shard {event['shard']} after exchange {sequence} of block {block}, at {event['node']}",
             )
+
+    def _has_read(self, event):
+        rows = self.rows.get(event["shard"])
+        return rows is not None and has_sketch(rows, event["sketch"])
+
+    def _check_mass(self, rule, step):
+        """A block whose counts were added again, or taken out, would change the center's total."""
+        problem = self._problem
+        is_plain = problem.has_private_slices and not (problem.is_masked or problem.settings.ridge)
+        if rule.mass is not None and is_plain and problem.settings.method == "elastic":
+            ratio = float(np.sum(rule.mass[1])) / problem.totals.total
+            self._require(abs(ratio - 1) < 1e-3, ONCE, f"step {step} has {ratio} of them")
 
     def _require(self, holds, rule, detail):
         self._findings.require(holds, rule, f"{self._name}: {detail}")

@@ -247,7 +247,8 @@ class Controller:
                 self._heed_progress_estimates(tally)
         if done.final and not done.look and self.stage is Stage.FINISH:
             verdict = Verdict.CONVERGED if self._memory.converged else Verdict.STOPPED
-            return Decision(rule=rule, plan=done, verdict=verdict, doubt=self._running.doubt)
+            self.plan = replace(done, progress_estimate=False)  # For any blocks that are away.
+            return Decision(rule=rule, plan=self.plan, verdict=verdict, doubt=self._running.doubt)
         work = {
             block: whole if done.look or done.brief else entries
             for block, (entries, whole) in tally.work.items()
@@ -302,7 +303,7 @@ class Controller:
 
     @property
     def takes_late_blocks(self) -> bool:
-        """Not while the others gather or refit. A block that is away then is refitted after the last step."""
+        """Not while the others gather or refit. A block that is away then makes its last refit later."""
         return self.plan.passes > 0 and not self.plan.refit
 
     def admit(self, blocks: Collection[int]) -> None:

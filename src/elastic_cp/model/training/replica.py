@@ -50,15 +50,9 @@ def make_replica(problem: Problem, index: int, block: Block, margins: list[Array
 
 
 def refit_private(
-    problem: Problem, replica: Replica, factors: list[Array], stopped: Callable[[], bool], final: bool = False
+    problem: Problem, replica: Replica, factors: list[Array], stopped: Callable[[], bool]
 ) -> Array:
-    """A block's private slices fitted to the shared rows, from wherever they stand.
-
-    If they are `final`, they also get the refit that the last step gave to the other blocks.
-    """
-    mode, factors = problem.slice_mode, list(factors)
-    for is_last in range(1 + final):
-        plan = Plan(refit=True, final=bool(is_last), progress_estimate=False)
-        if proposal := replica.train(plan, factors, stopped)[0][mode]:
-            factors[mode] = proposal.rows
-    return factors[mode]
+    """A block's private slices fitted to the shared rows, from wherever they stand."""
+    proposals, _ = replica.train(Plan(refit=True, progress_estimate=False), factors, stopped)
+    proposal = proposals[problem.slice_mode]
+    return proposal.rows if proposal else factors[problem.slice_mode]

@@ -23,7 +23,7 @@ class Numerics:
     merge: Callable[[Problem, Rule, int, Array, Sequence[Proposal]], Array]
     combine: Callable[[Problem, Rule, Sequence[Proposal]], list[Proposal]]
     """As few proposals as `merge` treats like these, whatever others it is given with them."""
-    refit_private: Callable[[Problem, replica.Replica, list[Array], Callable[[], bool], bool], Array]
+    refit_private: Callable[[Problem, replica.Replica, list[Array], Callable[[], bool]], Array]
     make_controller: Callable[[Problem, bytes | None, int], Controller]
     make_searcher: Callable[[Problem, Sample, Sample, list[Array]], searcher.Searcher]
     objective: Callable[[Problem, float, Sequence[Array], Sequence[Array]], float]

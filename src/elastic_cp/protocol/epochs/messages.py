@@ -34,7 +34,7 @@ class PeriodState(msgspec.Struct, frozen=True, array_like=True):
     goes_on: bool
     """Whether its outcome can be the block's next exchange. Otherwise it has only counts."""
     is_last: bool
-    """It only refits the block, after the last step."""
+    """The block has made its last exchange."""
 
 
 class AsOf(msgspec.Struct, frozen=True, array_like=True):

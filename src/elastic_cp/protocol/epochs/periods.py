@@ -25,7 +25,7 @@ class Worker:
     tallier: Tallier
     scope: Scope
     plan: Plan | None = None
-    """Of the period. None after the last step."""
+    """Of the period. None after the last exchange."""
     refitting: "asyncio.Task[list[Array]] | None" = None
     """The rows to start from, if the block's private ones were lost."""
     training: "asyncio.Task[Outcome] | None" = None

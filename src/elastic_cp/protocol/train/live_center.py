@@ -138,6 +138,8 @@ def _with_the_survivors(view: View, layout: Layout, start: Start) -> Start:
     snapshot = start.snapshot
     if snapshot.course is None or not room.all_fits(view, layout.memory):
         return start
+    if snapshot.has_ended:
+        snapshot = replace(snapshot, unfinished=tuple(sorted({*snapshot.unfinished, *start.unfitted})))
     counted: dict[int, Member] = {}
     working = set()
     for node, opened in view.opened.items():
@@ -146,15 +148,17 @@ def _with_the_survivors(view: View, layout: Layout, start: Start) -> Start:
                 node == view.blocks[block] or block not in counted
             ):
                 counted[block] = node
-                if node == view.blocks[block] and period.goes_on and period.is_last == snapshot.has_ended:
+                if (
+                    node == view.blocks[block]
+                    and period.goes_on
+                    and period.is_last == snapshot.has_finished(block)
+                ):
                     working.add(block)
     late = Late([block for block in range(len(view.blocks)) if block not in working], counted)
-    if snapshot.has_ended:
-        return dataclasses.replace(start, late=late)
-    if not working:
+    if not (working or snapshot.has_ended):
         return start
     lineages = tuple(
-        own if counted.get(block) == view.blocks[block] else view.epoch.number
+        own if counted.get(block) == view.blocks[block] or snapshot.has_finished(block) else view.epoch.number
         for block, own in enumerate(snapshot.lineages)
     )
     return dataclasses.replace(start, snapshot=replace(snapshot, lineages=lineages), late=late)

@@ -43,11 +43,16 @@ class Snapshot(msgspec.Struct, frozen=True):
     """If the workers can go on from this step in another epoch."""
     verdict: Verdict = Verdict.CONTINUE
     doubt: str | None = None
+    unfinished: tuple[int, ...] = ()
+    """With a verdict: the blocks that have yet to make their last refit."""
 
     @property
     def has_ended(self) -> bool:
-        """Then all that is left is to refit the blocks that were away, and to save."""
+        """Whether the shared rows are final."""
         return self.verdict is not Verdict.CONTINUE
+
+    def has_finished(self, block: int) -> bool:
+        return self.has_ended and block not in self.unfinished
 
     def packed(self) -> bytes:
         """Every worker gets it at every step, and most of the sequence numbers are equal."""
@@ -148,7 +153,7 @@ class Work(Request[None], frozen=True):
     sequence: int
     owners: dict[int, str]
     plan: Plan | None
-    """None after the last step."""
+    """None if the block has made its last refit."""
     relays: dict[int, tuple[str, ...]]
     """By shard, those on the way to the owner, if there are any."""
     heads: tuple[Head, ...]

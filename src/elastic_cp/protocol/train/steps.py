@@ -7,12 +7,11 @@ Rules:
 - A step that carries the order to save reaches every owner, so all shards are pinned as of that one step.
 - No step carries that order while some block's private rows are yet to be fitted.
 - A late block is let in by a step that names no exchange, and its worker starts from that step's rows.
-- The last exchanges do not wait for a block that is away. It is refitted to their shared rows when it is
-  back, and only then does a step pin the final center.
+- The last refit does not wait for a block that is away. Each such block makes it when it is back, in a step
+  that moves no shared row, and only then is the center pinned.
 """
 
 import asyncio
-import dataclasses
 import itertools
 import math
 from collections import defaultdict
@@ -91,7 +90,9 @@ class Steps:
         if start.late is None:
             course = controller.course() if self._outlives else None
             lineages = (view.epoch.number,) * count
-            self._latest = replace(start.snapshot, lineages=lineages, course=course, verdict=Verdict.CONTINUE)
+            self._latest = replace(
+                start.snapshot, lineages=lineages, course=course, verdict=Verdict.CONTINUE, unfinished=()
+            )
         self._stepped = Signal()
         self._view = view
         self._layout = layout
@@ -148,7 +149,7 @@ class Steps:
                     block,
                     self.sequences[block],
                     self._owners[block],
-                    None if latest.has_ended else self._controller.plan,
+                    None if latest.has_finished(block) else self._controller.plan,
                     self._routes.of_block[block],
                     self._heads[block],
                     self.step,
@@ -239,14 +240,12 @@ class Steps:
         return self._answers[block].for_blocks(request.exchanges)
 
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
-        if self._latest.has_ended:
-            return
         if not self._controller.plan.passes:
             self._outbox.put_nowait(self._hurries(()))
         cut_short = await self._hurry_the_late() if self._controller.plan.brief else set()
-        while True:
+        while self._latest.unfinished or not (self._latest.has_ended or self._is_pausing):
             self._allow_for_stalls()
-            wait_s = self._controller.seal_at(self._arrivals, now()) - now() if self._arrivals else math.inf
+            wait_s = self._seal_at() - now() if self._arrivals else math.inf
             if wait_s > 0:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
@@ -262,7 +261,9 @@ class Steps:
             is_worth_saving = decision.may_save and is_whole and not (self._unfitted or decision.plan.final)
             can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
             self._is_pausing = not final and self.should_pause(tally) and can_pause
-            self._has_pinned_the_end = final and not self._away
+            self._has_pinned_the_end = (
+                final and not self._away and tally.work.keys() >= {*self._latest.unfinished}
+            )
             pin = self._has_pinned_the_end or (
                 is_worth_saving and not (final or self._is_pausing) and wants_pin()
             )
@@ -270,8 +271,9 @@ class Steps:
             self._seal(sorted(tally.work), decision, pin=pin, final=final)
             if pin:
                 pinned(self._pin(tally.work))
-            if final:
-                return
+
+    def _seal_at(self) -> float:
+        return now() if self._latest.has_ended else self._controller.seal_at(self._arrivals, now())
 
     def _allow_for_stalls(self) -> None:
         allowed_s, self._held_up_s = self._held_up_s, self._view.writer.held_up_s()
@@ -312,7 +314,7 @@ class Steps:
         if not decision.plan.passes:
             calls += self._hurries(blocks)
         self._outbox.put_nowait(calls)
-        self._note_step(decision)
+        self._note_step(blocks, decision)
         # Workers are woken after the outbox, since they have to wait for the owners anyway.
         snapshot = self._latest.packed() if decision.may_save and self._resumable else None
         answer = m.Sealed(self.step, None if final else decision.plan, common, carried, snapshot)
@@ -320,26 +322,22 @@ class Steps:
             self._answers[block] = answer
             self._sealed[block].notify()
 
-    def _note_step(self, decision: Decision) -> None:
-        epoch, lineages = self._view.epoch.number, self._latest.lineages
-        if decision.verdict is not Verdict.CONTINUE and self._away:  # Any rows that they have are not final.
-            mode = self._layout.problem.slice_mode
-            whole: dict[int, tuple[m.Run, ...]] = {
-                block: (m.Run(mode, 0, self._layout.layer_sizes[mode][block]),) for block in self._away
-            }
-            self._start = dataclasses.replace(self._start, unfitted=whole)
-            lineages = tuple(epoch if block in whole else own for block, own in enumerate(lineages))
+    def _note_step(self, blocks: Sequence[int], decision: Decision) -> None:
+        unfinished = self._latest.unfinished if self._latest.has_ended else sorted(self._away)
         self._latest = m.Snapshot(
             self.step,
             tuple(self.sequences),
             self._controller.memory(),
             self.bytes_exchanged,
             now() - self.saved_at,
-            epoch,
-            lineages,
+            self._view.epoch.number,
+            self._latest.lineages,
             self._controller.course() if self._outlives and not self._is_pausing else None,
             decision.verdict,
             decision.doubt,
+            ()
+            if decision.verdict is Verdict.CONTINUE
+            else tuple(each for each in unfinished if each not in blocks),
         )
         self._stepped.notify()
 

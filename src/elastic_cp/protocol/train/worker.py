@@ -179,7 +179,7 @@ class Working:
         held, numerics = session.blocks[work.block], session.numerics
 
         def refitted(replica: Replica, factors: list[Array]) -> Array:
-            return numerics.refit_private(work.problem, replica, factors, stopped, work.plan is None)
+            return numerics.refit_private(work.problem, replica, factors, stopped)
 
         def only(run: m.Run, by_mode: list[Array]) -> list[Array]:
             return list((dict(enumerate(by_mode)) | run.of(by_mode)).values())

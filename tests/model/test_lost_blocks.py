@@ -1,0 +1,99 @@
+"""A fit whose controller is replaced, and whose lost blocks inherit their counts and join late."""
+
+import heapq
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.control.controller import Course
+from elastic_cp.model.control.lost_blocks import LostBlocks
+from elastic_cp.model.control.tally import Tallier
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.training.replica import refit_private
+from elastic_cp.protocol.core import codec
+from tests.model.inprocess import Job, Partitioned, ToldController
+
+BLOCKS, RANK, SHAPE = 8, 6, (4000, 60, 24)
+
+
+@pytest.fixture(scope="module")
+def tensor():
+    random = np.random.default_rng(0)
+    riders = np.repeat(np.arange(SHAPE[0]), 30)
+    habits = random.dirichlet([0.2] * RANK, SHAPE[0]).cumsum(axis=1)
+    components = (random.random(len(riders))[:, None] > habits[riders, :-1]).sum(axis=1)
+    profiles = (random.dirichlet([0.5] * size, RANK).cumsum(axis=1)[:, :-1] for size in SHAPE[1:])
+    others = [(random.random(len(riders))[:, None] > each[components]).sum(axis=1) for each in profiles]
+    coords, values = np.unique(np.column_stack([riders, *others]), axis=0, return_counts=True)
+    return Partitioned(coords, values, SHAPE, (BLOCKS, 1, 1))
+
+
+def new_job(tensor):
+    return Job(tensor, Settings(rank=RANK), entry_s=1e-5, searchers=0)
+
+
+def go_on(job, lost=()):
+    """With a new controller. The lost blocks are back at once, with new replicas and flat rows."""
+    old, new = job.controller, ToldController(job.problem, job.controller.memory(), 0)
+    course = codec.loads(codec.dumps(old.course()), Course)
+    new.go_on(course, lost, lost, job.now)
+    new.admit(lost)
+    new._tally = Tallier(lost)
+    new._tally._progress_estimates = {
+        b: own for b, own in old._tally._progress_estimates.items() if b not in lost
+    }
+    job.controller, others = new, [own.counts for b, own in enumerate(job.replicas) if b not in lost]
+    for block in lost:
+        job.replicas[block] = replica = job._make_replica(block)
+        rest = {n: job.center[n][0] * course.running.mass - sum(own[n] for own in others) for n in (1, 2)}
+        replica.counts = {n: np.maximum(own / len(lost), 0).astype(np.float32) for n, own in rest.items()}
+        job.center[0][block] = job._initial(0, job.tensor.rows[0][block])
+        job.center[0][block] = refit_private(job.problem, replica, job.read(block), lambda: False)
+    job._arrivals = [each for each in job._arrivals if each[1] not in lost]
+    heapq.heapify(job._arrivals)
+
+
+def test_a_new_controller_takes_the_steps_that_the_old_one_would(tensor):
+    plain, replaced = new_job(tensor).run(), new_job(tensor)
+    while replaced.verdict is Verdict.CONTINUE:
+        replaced.step()
+        go_on(replaced)
+    assert replaced.verdict is Verdict.CONVERGED
+    assert replaced.fit() == pytest.approx(plain.fit(), rel=1e-3)
+
+
+@pytest.mark.parametrize("together", [1, 3])
+def test_the_center_holds_each_blocks_counts_once_and_the_fit_ends_as_well(tensor, together):
+    plain, job, steps = new_job(tensor).run(), new_job(tensor), 0
+    while job.verdict is Verdict.CONTINUE:
+        job.step()
+        steps += 1
+        for mode in (1, 2):
+            center = job.center[mode][0] * job.controller.course().running.mass
+            np.testing.assert_allclose(center, sum(own.counts[mode] for own in job.replicas), atol=0.02)
+        if steps % 3 == 0 and job.controller.takes_late_blocks:
+            go_on(job, [(steps + each) % BLOCKS for each in range(together)])
+    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.997 * plain.fit()
+
+
+def test_a_block_that_was_lost_before_the_fit_seemed_to_converge_must_exchange_again():
+    lost = LostBlocks()
+    lost.note([3], step=4)
+    assert not lost.allow_convergence(7) and lost.are_awaited([0, 1]) and not lost.are_awaited([3])
+    lost.note([5], step=8)
+    lost.heard([3])
+    assert lost.allow_convergence(12)
+
+
+def test_a_block_whose_counts_have_become_an_estimate_must_exchange_again():
+    lost = LostBlocks()
+    lost.note([1, 2], step=6)
+    assert lost.allow_convergence(7)
+    lost.heard([1])
+    assert not lost.allow_convergence(8)
+    lost.note([2, 4], step=8)
+    lost.heard([2])
+    assert not lost.allow_convergence(9)
+    lost.heard([4])
+    assert lost.allow_convergence(10)
