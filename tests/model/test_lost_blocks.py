@@ -5,7 +5,7 @@ import heapq
 import numpy as np
 import pytest
 
-from elastic_cp.model.control.controller import Course
+from elastic_cp.model.control.controller import Course, Stage
 from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Verdict
@@ -33,7 +33,7 @@ def new_job(tensor):
     return Job(tensor, Settings(rank=RANK), entry_s=1e-5, searchers=0)
 
 
-def go_on(job, lost=()):
+def go_on(job, lost=(), counts=None):
     """With a new controller. The lost blocks are back at once, with new replicas and flat rows."""
     old, new = job.controller, ToldController(job.problem, job.controller.memory(), 0)
     course = codec.loads(codec.dumps(old.course()), Course)
@@ -43,14 +43,17 @@ def go_on(job, lost=()):
     new._tally._progress_estimates = {
         b: own for b, own in old._tally._progress_estimates.items() if b not in lost
     }
-    job.controller, others = new, [own.counts for b, own in enumerate(job.replicas) if b not in lost]
+    job.controller, others = new, [own for b, own in (counts or {}).items() if b not in lost]
     for block in lost:
         job.replicas[block] = replica = job._make_replica(block)
         rest = {n: job.center[n][0] * course.running.mass - sum(own[n] for own in others) for n in (1, 2)}
-        replica.counts = {n: np.maximum(own / len(lost), 0).astype(np.float32) for n, own in rest.items()}
+        replica.counts = counts[block] = {
+            n: np.maximum(own / len(lost), 0).astype(np.float32) for n, own in rest.items()
+        }
         job.center[0][block] = job._initial(0, job.tensor.rows[0][block])
         job.center[0][block] = refit_private(job.problem, replica, job.read(block), lambda: False)
     job._arrivals = [each for each in job._arrivals if each[1] not in lost]
+    job._idle = sorted({*job._idle, *lost})
     heapq.heapify(job._arrivals)
 
 
@@ -65,15 +68,18 @@ def test_a_new_controller_takes_the_steps_that_the_old_one_would(tensor):
 
 @pytest.mark.parametrize("together", [1, 3])
 def test_the_center_holds_each_blocks_counts_once_and_the_fit_ends_as_well(tensor, together):
-    plain, job, steps = new_job(tensor).run(), new_job(tensor), 0
+    plain, job, steps, counts = new_job(tensor).run(), new_job(tensor), 0, {}
     while job.verdict is Verdict.CONTINUE:
         job.step()
         steps += 1
+        if job.controller.stage is Stage.FINISH:  # Late blocks drop their periods.
+            continue
+        counts |= {block: job.replicas[block].counts for block in job._idle}
         for mode in (1, 2):
             center = job.center[mode][0] * job.controller.course().running.mass
-            np.testing.assert_allclose(center, sum(own.counts[mode] for own in job.replicas), atol=0.02)
+            np.testing.assert_allclose(center, sum(own[mode] for own in counts.values()), atol=0.02)
         if steps % 3 == 0 and job.controller.takes_late_blocks:
-            go_on(job, [(steps + each) % BLOCKS for each in range(together)])
+            go_on(job, [(steps + each) % BLOCKS for each in range(together)], counts)
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.997 * plain.fit()
 
 

@@ -1,10 +1,12 @@
 """The survivors of a failure train on, and a lost block joins them late. See journal/late-blocks.md."""
 
 import asyncio
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from elastic_cp.protocol.load.block_store import Keeping
 from elastic_cp.protocol.train import inheritance, live_center, versions
 from elastic_cp.protocol.train.worker import Working
 from tests.simulation import users
@@ -44,14 +46,17 @@ def test_the_others_exchange_while_a_lost_block_is_away(victim, width, plant):
             for counts in session.periods.by_block[order.block].counts.values():
                 held.append(set(np.flatnonzero(counts[:, 1 : 1 + BLOCKS].any(axis=0))) == {order.block})
 
+    @plant(Keeping, "fetch_blocks")
+    async def slowly(fetch, *arguments):
+        await asyncio.sleep(2)
+        await fetch(*arguments)
+
     async def story(world):
         job = await loaded(world)
         orders = watch_work(world, plant)
-        world.wires.delays.append(lambda flight: flight.kind in ("FetchBlocks", "Get") and 2.0)
         await asyncio.sleep(0.1)
         (world.leader if victim == "coordinator" else await role(world, victim)).kill()
         await users.until(world, lambda: any(order.is_late for order in orders))
-        world.wires.delays.clear()
         (late,) = (order for order in orders if order.is_late)
         assert sum(order.goes_on for order in orders) == BLOCKS - 1 and held and all(held)
         assert late.step > orders[0].step + 3 and world.records[job].state == "running"
@@ -63,7 +68,7 @@ def test_the_others_exchange_while_a_lost_block_is_away(victim, width, plant):
 
 def test_a_period_runs_on_through_a_failure():
     async def story(world):
-        job = await loaded(world, exchanges=3, period_ms=6000)
+        job = await loaded(world, exchanges=8, period_ms=6000)
         await world.when(request("Apply"))
         began = world.now
         await asyncio.sleep(4)
@@ -79,7 +84,7 @@ def test_a_failure_in_the_last_save_has_only_the_lost_block_refitted(plant):
     async def story(world):
         job = await users.submit(world, grid=GRID, exchanges=20)
         lost = followers(world)[0]
-        await world.when(request("SaveShards", at=lost), lambda _: lost.kill())
+        await world.when(request("CountCopies", at=lost), lambda _: lost.kill())
         orders = watch_work(world, plant)
         assert (await finished(world, job)).version == 1
         assert len(orders) == BLOCKS and sum(order.plan is not None for order in orders) == 1
@@ -93,7 +98,7 @@ def test_a_finished_block_is_not_refitted_again_while_the_save_waits_for_another
     async def story(world):
         job = await users.submit(world, grid=GRID, exchanges=2, period_ms=3000)
         first, second, *_ = followers(world)
-        await world.when(request("SaveShards", at=first), lambda _: first.kill())
+        await world.when(request("CountCopies", at=first), lambda _: first.kill())
         await world.when(request("BackUp"))
         await asyncio.sleep(1)
         second.kill()
@@ -120,24 +125,27 @@ def test_late_blocks_amid_random_faults(seed):
     play(story, World(seed, 5 + seed % 4, width=2 if seed % 4 == 1 else None))
 
 
+async def a_step_is_not_read(world):
+    """One worker's exchange is in the center, and the failure keeps it from learning so."""
+    job = await loaded(world)
+    behind, lost, *_ = followers(world)
+    delayed = []
+    world.wires.delays.append(
+        lambda flight: flight.kind == "Read" and flight.caller.place is behind and (delayed.append(1) or 1.0)
+    )
+    await users.until(world, lambda: delayed)
+    await asyncio.sleep(0.3)
+    lost.kill()
+    await asyncio.sleep(1)
+    world.wires.delays.clear()
+    await finished(world, job)
+
+
+def test_a_worker_that_has_not_read_its_last_step_starts_anew():
+    play(a_step_is_not_read, World(0, BLOCKS))
+
+
 def test_a_worker_that_goes_on_from_another_exchange_is_caught(plant):
-    class Any:
-        def __eq__(self, other):
-            return True
-
-    async def story(world):
-        job = await loaded(world)
-        cut_off = followers(world)[0]
-        world.wires.delays.append(lambda flight: flight.kind == "Stage" and flight.callee is cut_off and 0.05)
-        resume = cut_off.pause()
-        epoch = world.records[job].epoch
-        await users.until(world, lambda: world.records[job].epoch > epoch)
-        await asyncio.sleep(3)
-        resume()
-        await asyncio.sleep(1)
-        plant(live_center, "_last")(lambda *_: Any())
-        followers(world)[1].kill()
-        await finished(world, job)
-
+    plant(live_center, "_last")(lambda *_: mock.ANY)
     with pytest.raises(Violation, match="P2"):
-        play(story, World(0, BLOCKS))
+        play(a_step_is_not_read, World(0, BLOCKS))

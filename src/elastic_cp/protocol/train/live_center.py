@@ -98,7 +98,7 @@ async def newest(view: View, layout: Layout, assignment: Assignment | None = Non
     holders.sort(key=lambda each: each.position.has_shared)
     by_step = defaultdict(list)
     for holder in holders:
-        if can_go_on_from(holder.position, view):
+        if can_go_on_from(holder.position, view) or (not assignment and _is_latest(holder, view)):
             by_step[holder.position.epoch, holder.position.step].append(holder)
     shared = [shard for shard in range(sharding.count) if not sharding.is_private(shard)]
     for _, alike in sorted(by_step.items(), reverse=True):
@@ -119,9 +119,22 @@ async def newest(view: View, layout: Layout, assignment: Assignment | None = Non
         if not lost or layout.problem.has_private_slices:  # No other mode's rows can be refitted.
             sources |= {shard: near[block] for shard, block in private.items() if block in near}
             sizes = layout.layer_sizes[mode]
+            if _is_latest(alike[0], view) and not view.inventory.missing(record.manifests[-1].shards):
+                sources, lost = {s: own for s, own in sources.items() if private.get(s) not in lost}, set()
             start = Start(snapshot, sources, {block: (m.Run(mode, 0, sizes[block]),) for block in lost})
-            return _with_the_survivors(view, layout, start)
+            if (start := _with_the_survivors(view, layout, start)).late or can_go_on_from(
+                alike[0].position, view
+            ):
+                return start
     return from_the_ledger(record, layout, assignment)
+
+
+def _is_latest(holder: Holder, view: View) -> bool:
+    """Whether it has the latest version's own rows. They are resumed for the periods that follow them."""
+    latest, position = view.writer.record.latest, holder.position
+    if not (latest and latest.repeats is None and position.has_shared and view.opened[holder.node].periods):
+        return False
+    return position.step == latest.step and position.epoch >= latest.epoch
 
 
 def _last(snapshot: m.Snapshot, block: int) -> Exchange | None:
