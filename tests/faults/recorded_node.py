@@ -288,6 +288,7 @@ class RecordedNode(Node):
             samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
         if rows := int(os.environ.get("FAULTS_ROWS_A_NODE", 0)):
             allocation.ROWS_A_NODE, range_assignment.LEAST_ENTRIES = rows, rows // 2
+            range_assignment.is_put_off = lambda *_: False  # A held job would never get to its assignment.
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
         self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)

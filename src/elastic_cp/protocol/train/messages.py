@@ -36,7 +36,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     unsaved_s: float = 0.0
     """Of training since the latest version."""
     sealed_in: int = 0
-    """The epoch of the step, if it is newer than the latest version."""
+    """The last epoch in which even the slowest block got further, if that was after the latest version."""
     lineages: tuple[int, ...] = ()
     """By block, as in `Exchange`."""
     course: Course | None = None

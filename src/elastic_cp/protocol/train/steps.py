@@ -139,7 +139,7 @@ class Steps:
     def _orders(self, blocks: Iterable[int], *, is_late: bool) -> list[tuple[Member, m.Work]]:
         view, latest = self._view, self._latest
         snapshot = latest.packed() if self._resumable else None
-        has_counts = latest.course is not None and latest.course.running.mass is not None
+        has_counts = (course := self._start.snapshot.course) is not None and course.running.mass is not None
         return [
             (
                 view.blocks[block],
@@ -172,7 +172,7 @@ class Steps:
         self._controller.admit(late.blocks)
         nodes = sorted({node for block in late.blocks for node in self._touched[block]})
         admitting = self._empty_step(nodes, admitted=tuple(late.blocks))
-        self._latest = replace(self._latest, step=self.step, sealed_in=self._view.epoch.number)
+        self._latest = replace(self._latest, step=self.step)
         orders = self._orders(late.blocks, is_late=True)
         await self._view.calls(admitting)
         await self._view.calls(orders)
@@ -330,7 +330,9 @@ class Steps:
             self._controller.memory(),
             self.bytes_exchanged,
             now() - self.saved_at,
-            self._view.epoch.number,
+            self._view.epoch.number
+            if min(self.sequences) > min(self._latest.sequences)
+            else self._latest.sealed_in,
             self._latest.lineages,
             self._controller.course() if self._outlives and not self._is_pausing else None,
             decision.verdict,
