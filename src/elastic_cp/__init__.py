@@ -32,7 +32,6 @@ if TYPE_CHECKING:
     from elastic_cp.client.status import JobFailed, Status
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verify.verification import Verification
-    from elastic_cp.client.verify.verification_in_parts import save_keys, save_part, verify_parts
     from elastic_cp.errors import LargeDrop, Stalled
     from elastic_cp.synthetic.generate import generate
     from elastic_cp.synthetic.raw import generate_raw
@@ -68,10 +67,7 @@ _HOMES = {
     "generate": "synthetic.generate",
     "generate_raw": "synthetic.raw",
     "inspect": "client.api.input_inspection",
-    "save_keys": "client.verify.verification_in_parts",
-    "save_part": "client.verify.verification_in_parts",
     "verify": "client.api.verification_routes",
-    "verify_parts": "client.verify.verification_in_parts",
 }
 
 __all__ = [
@@ -105,12 +101,9 @@ __all__ = [
     "init_cluster",
     "inspect",
     "replace_ledger_host",
-    "save_keys",
-    "save_part",
     "score",
     "track",
     "verify",
-    "verify_parts",
 ]
 
 

@@ -51,64 +51,26 @@ def export(
 def verify(
     result_dir: p.ResultDir,
     inputs: p.Inputs,
-    save_part: Annotated[
-        Path | None, Option(metavar="FILE", help="INPUT is this machine's share: write its sums to FILE.")
+    cluster: Annotated[
+        Path | None, Option("--cluster", help="Its nodes read a dataset, or files that this machine lacks.")
     ] = None,
-    from_parts: Annotated[
-        bool, Option("--from-parts", help="INPUT is every machine's file from --save-part.")
-    ] = False,
-    save_keys: Annotated[
-        Path | None, Option(metavar="FILE", help="Write hashes of this machine's keys to FILE, for --keys.")
-    ] = None,
-    keys: Annotated[
-        list[Path] | None,
-        Option(metavar="PATH", help="For --save-part: a file from --save-keys, or a folder of them."),
-    ] = None,
-    cluster: p.DatasetCluster = None,
     as_json: p.Json = False,
 ) -> None:
     """Recompute the loss and the fit in float64, from the exported factors and the input."""
-    if sum(map(bool, (save_keys, save_part, from_parts))) > 1:
-        raise InputError("--save-keys, --save-part and --from-parts are separate steps; give one of them")
-    if keys and not save_part:
-        raise InputError("--keys is for --save-part")
-    if (save_keys or save_part) and dataset_in(inputs):
-        raise InputError("a dataset is verified in one step, without --save-keys or --save-part")
     with progress_line() as show:
         time_left = TimeLeft()
 
         def on_step(step: str, done: float) -> None:
             show(step, f"{step} {done:.0%}{time_left.words(step, done, time.monotonic())}")
 
-        if save_keys:
-            elastic_cp.save_keys(result_dir, inputs, save_keys)
-        elif save_part:
-            elastic_cp.save_part(result_dir, inputs, save_part, keys=keys or (), on_step=on_step)
-        elif from_parts:
-            found = elastic_cp.verify_parts(result_dir, inputs, on_step=on_step)
-        else:
-            found = elastic_cp.verify(result_dir, inputs, cluster=cluster, on_step=on_step)
-    if saved := save_keys or save_part:
-        if as_json:
-            answer_json({"keys" if save_keys else "part": str(saved)})
-        else:
-            answer(str(saved))
-        return
+        found = elastic_cp.verify(result_dir, inputs, cluster=cluster, on_step=on_step)
     if as_json:
         answer_json(found)
     if not found.agrees:
         raise ElasticError("; ".join(found.disagreements))
     if not as_json:
-        answer(_verified(found))
-
-
-def _verified(found: "elastic_cp.Verification") -> str:
-    figures = [f"loss {found.loss:.10g} (relative difference {found.relative_error:.1e})"]
-    if found.fit is not None:
-        figures.append(f"fit {found.fit:.6f}")
-    if found.nnz is not None:
-        figures.append(f"{found.nnz:,} nonzeros")
-    return "\n".join([f"verified: {', '.join(figures)}", *(f"not checked: {why}" for why in found.unchecked)])
+        loss = f"loss {found.loss:.10g} (relative difference {found.relative_error:.1e})"
+        answer(f"verified: {loss}, fit {found.fit:.6f}, {found.nnz:,} nonzeros")
 
 
 def report(

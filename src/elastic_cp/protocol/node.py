@@ -11,7 +11,7 @@ from typing import Any, TypeAlias, TypeVar
 from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.departure import leave
 from elastic_cp.protocol.access.shard_renderer import Render, Renderer
-from elastic_cp.protocol.access.summing import SumBy, Summer
+from elastic_cp.protocol.query.handlers import query_handlers
 from elastic_cp.protocol.assignment import messages as reassigning
 from elastic_cp.protocol.assignment import momentum, range_transfer
 from elastic_cp.protocol.changes import messages as changes
@@ -276,7 +276,6 @@ class Node:
         """By job. One job's writes must not make a node list the folders of all the others."""
         self._unswept: set[str] = set()
         self._has_freed_blocks = False
-        of_sums = keys.KeysOfSums(host, self._peers, self._reader)
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
             GetUsage: functools.partial(tell_usage, host),
@@ -307,11 +306,7 @@ class Node:
             SampleVariety: self._reader.sample_variety,
             SumRows: self._reader.sum_rows,
             SearchKeys: self._reader.search_keys,
-            SumBy: Summer(host, self._peers, self._reader, of_sums).sum_by,
-            keys.ScatterKeys: of_sums.scatter,
-            keys.GetKeys: of_sums.get_keys,
-            keys.GetSettled: of_sums.get_settled,
-            keys.DropKeys: of_sums.drop,
+            **query_handlers(host, self._peers, self._reader, self._parts),
             listing.HashInput: self._reader.hash_input,
             load.HashFiles: self._reader.hash_files,
             reassigning.ListRanges: lambda request: range_transfer.list_ranges(

@@ -34,6 +34,7 @@ from elastic_cp.tensor.source import NOTHING_SEEN, Batch, Filter, InputOptions, 
 
 if TYPE_CHECKING:
     from elastic_cp.tensor.stored.batches import Coded
+    from elastic_cp.tensor.sums.cells import CellCounts
 
 MOST_CELLS = 1 << 24
 _HOUR_S = 3600
@@ -121,6 +122,12 @@ class Margin(msgspec.Struct, eq=False):
             self._add(columns, values)
             if self.squares:
                 self.squares._add(columns, np.square(values))
+
+    def add_counts(self, counts: "CellCounts", schema: Schema) -> None:
+        """The schema's first modes are the margin's."""
+        days = joined_hours(self.days + (counts.hours() if schema.dated_mode else ()))
+        self.add_batches(counts.batches(schema))
+        self.days, self.seen = days, self.seen | counts.unsent.seen
 
     def add_stored(self, coded: "Coded") -> None:
         """As `add_batches`, but a label or a time is looked at once, and not once a row."""

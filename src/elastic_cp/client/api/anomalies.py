@@ -17,7 +17,7 @@ from elastic_cp.client.anomalies.other_modes import filters_against, to_be_summe
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
-from elastic_cp.client.api.margins import later_reading, margin_of, sum_here
+from elastic_cp.client.api.margins import later_reading, margin_of, sum_here, sum_on
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, Where, several
@@ -140,7 +140,7 @@ def _summed_again(
     result: ResultFolder, paths: list[str], asked: Question, cluster: Cluster | None, options: InputOptions
 ) -> Margin:
     if cluster:
-        return cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
+        return sum_on(cluster, paths, options, result, asked)
     return sum_here(local_files(paths), options, result.modes, asked, is_refit=True)
 
 
@@ -188,7 +188,7 @@ def _own_rows(
             return sum_here(files, options, result.modes, asked, is_refit=True)
         if cluster is None:
             raise _NotHere
-        return cluster.margin(paths, options, result.modes, asked.modes, asked.clock)
+        return sum_on(cluster, paths, options, result, asked)
 
     total, why_not = summary.total or result.weights.sum(), "it cannot be read here"
     for paths in filter(None, [own, *(each for each in places if each != own)]):

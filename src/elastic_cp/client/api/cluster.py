@@ -5,7 +5,7 @@ import functools
 import getpass
 import os
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Awaitable, Callable, Mapping, Sequence
 from datetime import date, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
@@ -16,7 +16,7 @@ from elastic_cp import objects
 from elastic_cp.client import scratch
 from elastic_cp.client.api import public, refresh
 from elastic_cp.client.api import warm_start as warm
-from elastic_cp.client.api.bridge import Bridge
+from elastic_cp.client.api.bridge import Bridge, Errands
 from elastic_cp.client.api.datasets import Dataset, change_of_add, telling_large_drops
 from elastic_cp.client.api.fix_checks import modes_to_fix
 from elastic_cp.client.api.fixed_result import FixedResult, OnOpenDates
@@ -68,7 +68,7 @@ from elastic_cp.tensor.source import InputFile, InputOptions
 from elastic_cp.tensor.sums.tables import Sums
 
 if TYPE_CHECKING:
-    from elastic_cp.client.api.stored_rows import StoredRows
+    from elastic_cp.protocol.query.scheduler import Query
 
 T = TypeVar("T")
 
@@ -412,30 +412,20 @@ class Cluster:
         """
         self._run(machine_removal.forget(self._control, name, lose_input=lose_input, lose_files=lose_files))
 
-    def margin(
+    def query(
         self,
         paths: list[str],
         options: InputOptions,
-        modes: Sequence[str],
-        by: Sequence[str],
-        clock: Clock | None = None,
-        loss: str = "poisson",
-    ) -> Margin:
-        """For `anomalies`: has the nodes sum the input of these `modes` over all but those in `by`."""
-        from elastic_cp.protocol.access.summing import sum_on_nodes  # A fit's client need not import a node.
+        work: Callable[["Query"], Awaitable[T]],
+        errands: Errands | None = None,
+    ) -> T:
+        """For `anomalies`, `inspect` and `verify`: lets `work` ask the nodes about this input."""
+        from elastic_cp.protocol.query.scheduler import run_query  # A fit's client need not import it.
 
         if not (self.config.is_local or named_by(tuple(paths))):
             Comparison(self._control, self._run, paths).require_seen()
         options = self._with_zone_rules(self._control, options, named_by(tuple(paths)))
-        return self._run(sum_on_nodes(self._control, paths, options, modes, by, clock, loss))
-
-    def read_dataset(
-        self, name: str, options: InputOptions, loss: str, work: Callable[["StoredRows"], T]
-    ) -> T:
-        """For `verify` and `inspect`: lets `work` read one version here."""
-        from elastic_cp.client.api.stored_rows import StoredRows, on_one_version
-
-        return on_one_version(lambda: StoredRows(self._control, self._bridge, name, options, loss), work)
+        return self._bridge.run(run_query(self._control, paths, options, work), errands)
 
     def _job(self, id: str) -> Job:
         return Job(id, self, self._control, self._bridge)

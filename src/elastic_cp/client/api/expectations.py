@@ -19,7 +19,7 @@ from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.imputed_shares import Filling
-from elastic_cp.client.results.lookup import ABSENT, rows_among
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import (
     has_the_dates,
     hours_at,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client import workers
 from elastic_cp.client.api.cluster_size import nodes_for, rows_in
-from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
+from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results import privacy
 from elastic_cp.client.results.names import ModeNames
@@ -30,17 +30,15 @@ if TYPE_CHECKING:
 def inspect(
     data: Any, rank: int = 32, *, cluster: "Cluster | Location | None" = None, **options: Unpack[Options]
 ) -> Inspection:
-    """What `fit` would see in `data`, found on this machine. It raises the errors that `fit` would."""
+    """What `fit` would see in `data`. It raises the errors that `fit` would."""
     values = checked(rank, options)
     input_options, loss = InputOptions.for_new_job(values), values.get("loss", "poisson")
     if name := dataset_in(data):
         from elastic_cp.client.api.cluster import connected
-        from elastic_cp.tensor.input import dataset_inspection as stored
+        from elastic_cp.protocol.query.census import inspect_dataset
 
         with connected(cluster or cluster_of_dataset(data)) as own:
-            nodes = max(1, sum(node.alive for node in own.nodes()))
-            work = partial(stored.inspect, settings=Settings(rank=rank, loss=loss), nodes=nodes)
-            found = own.read_dataset(name, input_options, loss, work)
+            found = own.query([DATASET + name], input_options, partial(inspect_dataset, Settings(rank=rank, loss=loss)))
     else:
         with (
             as_paths(given_cells(data) if values.get("absent") == "unknown" else data) as paths,

@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -67,9 +68,7 @@ def margin_of(
         margin = sum_here(files, options, result.modes, asked, loss=result.summary.loss_name)
     else:
         with connected(cluster) as nodes:
-            margin = nodes.margin(
-                paths, options, result.modes, asked.modes, asked.clock, result.summary.loss_name
-            )
+            margin = sum_on(nodes, paths, options, result, asked)
     if not dataset_in(paths):  # Only its sum knows which of the filters it has yet to apply.
         options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
@@ -80,6 +79,14 @@ def margin_of(
         advice = ". The list is the result's own copy, so give a corrected one with --unknown" * is_copy
         warnings.warn(note_on_dark_rows(margin.seen.dark_rows) + advice, CellsLeftOut, 3)
     return margin
+
+
+def sum_on(cluster: Cluster, paths: list[str], options: InputOptions, result: ResultFolder, asked: Question) -> Margin:
+    from elastic_cp.protocol.query.margins import sum_margin
+
+    options = replace(options, modes=options.modes or result.modes) if dataset_in(paths) else options
+    work = partial(sum_margin, result.modes, asked.modes, asked.clock, result.summary.loss_name)
+    return cluster.query(paths, options, work)
 
 
 def sum_here(

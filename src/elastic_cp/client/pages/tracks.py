@@ -14,7 +14,7 @@ from elastic_cp.client.results import modes
 from elastic_cp.client.results.component_series import Stage, caveats
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes
-from elastic_cp.client.results.lookup import ABSENT
+from elastic_cp.tensor.lookup import ABSENT
 
 MOST_TICKS = 6
 

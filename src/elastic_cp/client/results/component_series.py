@@ -30,7 +30,7 @@ from elastic_cp.client.results.division import Divided, Patterns
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
-from elastic_cp.client.results.lookup import ABSENT, rows_among
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at

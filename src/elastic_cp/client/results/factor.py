@@ -89,10 +89,9 @@ class Factor:
     def groups(self) -> list[Iterator[tuple[pa.Array, Array]]]:
         return [self._parts_of(group, use_threads=False) for group in self._groups]
 
-    def labels_of(self, group: int) -> pa.Array:
-        return pa.concat_arrays(
-            [batch.column(LABEL) for batch in self._batches(self._groups[group], [LABEL])]
-        )
+    def place_of(self, group: int) -> tuple[str, int]:
+        """Its file, and its number there."""
+        return str(self._groups[group].path), self._groups[group].number
 
     def group(self, number: int) -> tuple[pa.Array, Array]:
         labels, parts = zip(*self._parts_of(self._groups[number], use_threads=False), strict=True)

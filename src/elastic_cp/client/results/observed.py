@@ -17,7 +17,7 @@ import pyarrow as pa
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.lookup import ABSENT, rows_among
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, hours_at, mode_of_days
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array

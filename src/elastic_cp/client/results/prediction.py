@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from elastic_cp import resources
 from elastic_cp.client.results.factor import PART_NUMBERS, Factor
-from elastic_cp.client.results.lookup import ABSENT, RowLookup
+from elastic_cp.tensor.lookup import ABSENT, RowLookup
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction.smoothed_model import blended, counted, smoothed_mix

@@ -7,7 +7,9 @@ import msgspec
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.client.verify.entries import Entries, OnStep, Rows
+from elastic_cp import resources
+from elastic_cp.client.verify.local_input import Input, OnStep
+from elastic_cp.tensor.source import InputFile
 from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
@@ -29,55 +31,41 @@ MOST_DOUBT = 0.01
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
-    """The recomputed figures. Only `verify_parts` gives None for some, which `unchecked` then names."""
+    """The recomputed figures."""
 
     agrees: bool
     disagreements: list[str]
     loss: float
     relative_error: float
     """Of the reported loss."""
-    null_loss: float | None
-    fit: float | None
-    nnz: int | None
-    unchecked: list[str] = []
-    """What could not be recomputed, and why."""
+    null_loss: float
+    fit: float
+    nnz: int
 
 
-def recompute(
-    result: ResultFolder, source: Rows, superseded: int | None, memory_bytes: int | None, tell: OnStep
-) -> Verification:
-    pool = source.pool
-    entries = pool.submit(lambda: Entries(source, [result.stored(mode).labels() for mode in result.modes]))
-    recomputation = recomputation_of(result, pool)
-    entries.result().add_to(recomputation, memory_bytes, tell)
-    if not recomputation.nnz:
+def recompute(result: ResultFolder, files: list[InputFile], memory_bytes: int | None, tell: OnStep) -> Verification:
+    """On this machine."""
+    with resources.thread_pool() as pool:
+        source = Input(result, files, pool, memory_bytes)
+        source.settle(tell)
+        entries = pool.submit(lambda: source.entries([result.stored(mode).labels() for mode in result.modes]))
+        source.add_to(recomputation := recomputation_of(result), entries.result(), tell)
+    return concluded(result.summary, recomputation, len(source.superseded))
+
+
+def concluded(summary: Summary, sums: Recomputation, superseded: int | None, more_null_loss: float = 0.0) -> Verification:
+    """Once all entries have been added."""
+    if not sums.nnz:
         raise InputError("the input has no entries")
-    score, baseline = recomputation.result(pool.map)
-    other = second_sum(recomputation, score, pool)
-    return judge(
-        result.summary,
-        score,
-        baseline.null,
-        baseline.saturated,
-        recomputation.nnz,
-        other,
-        superseded,
-        total_of(recomputation, recomputation.total),
-    )
+    with resources.thread_pool() as pool:
+        score, baseline = sums.result(pool.map)
+        # The job's own sample cannot show its error.
+        other = sums.without_the_sample(pool.map) if score.variance > 0 else None
+    baseline = Baseline(baseline.null + more_null_loss, baseline.saturated)
+    return judge(summary, score, baseline, sums.nnz, other, superseded, (sums.total, float(sums.margins[0].sum())))
 
 
-def second_sum(recomputation: Recomputation, score: Score, pool: ThreadPoolExecutor) -> SecondSum | None:
-    """The job's own sample cannot show its error."""
-    return recomputation.without_the_sample(pool.map) if score.variance > 0 else None
-
-
-def total_of(recomputation: Recomputation, total: float | None = None) -> tuple[float, float]:
-    """The sum of the values, and that of their magnitudes. Without a `total`, no value is negative."""
-    absolute = float(recomputation.margins[0].sum())
-    return absolute if total is None else total, absolute
-
-
-def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomputation:
+def recomputation_of(result: ResultFolder) -> Recomputation:
     summary = result.summary
     if summary.sampling == "margins" and summary.standard_error:
         raise InputError(
@@ -85,7 +73,7 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
         )
     return Recomputation(
         msgspec.convert(summary.options, Settings),
-        list(pool.map(lambda mode: result.stored(mode).matrix(), result.modes)),
+        [result.stored(mode).matrix() for mode in result.modes],
         result.weights,
         summary.grid,
         summary.slice_mode,
@@ -101,20 +89,20 @@ def recomputation_of(result: ResultFolder, pool: ThreadPoolExecutor) -> Recomput
 def judge(
     summary: Summary,
     score: Score,
-    null: float | None,
-    saturated: float | None,
-    nnz: int | None,
-    other: SecondSum | None = None,
-    superseded: int | None = None,
-    totals: tuple[float, float] | None = None,
+    baseline: Baseline,
+    nnz: int,
+    other: SecondSum | None,
+    superseded: int | None,
+    totals: tuple[float, float],
 ) -> Verification:
-    """Compares the reported figures with those that were recomputed, which are the ones that are not None."""
+    """Compares the reported figures with those recomputed. `totals` are of the values and their magnitudes."""
+    null, saturated = baseline.null, baseline.saturated
     loss, error = score.loss, math.sqrt(score.variance)
     redrawn = REDRAWN * error
-    null_size = abs(summary.null_loss if null is None else null)
+    null_size = abs(null)
     # A near-perfect fit has a loss near zero, which is only known to a share of the null loss.
     # And one whose terms cancel is only known to a share of its deviance.
-    scale = max(abs(loss), loss - (saturated or 0.0), 1e-6 * null_size, math.ulp(0.0))
+    scale = max(abs(loss), loss - saturated, 1e-6 * null_size, math.ulp(0.0))
     # The rounding moves the residuals by a share of the model, however small they are.
     rounding = len(summary.modes) * ROUNDING * math.sqrt(abs(loss)) * math.sqrt(null_size)
     checks: dict[str, tuple[float, float | None, float]] = {
@@ -122,13 +110,8 @@ def judge(
         "null loss": (summary.null_loss, null, TOLERANCE * null_size),
         "saturated loss": (summary.saturated_loss, saturated, TOLERANCE * (null_size + scale)),
     }
-    if totals and summary.total is not None:
+    if summary.total is not None:
         checks["total"] = (summary.total, totals[0], TOLERANCE * totals[1])
-    # What could not be recomputed is taken as reported, so that the fit still has to follow from the rest.
-    baseline = Baseline(
-        summary.null_loss if null is None else null,
-        summary.saturated_loss if saturated is None else saturated,
-    )
     fit = baseline.fit(loss)
     checks["fit"] = (
         summary.fit,
@@ -170,7 +153,7 @@ def judge(
         loss=loss,
         relative_error=abs(summary.loss - loss) / scale,
         null_loss=null,
-        fit=None if null is None or saturated is None else fit,
+        fit=fit,
         nnz=nnz,
     )
 

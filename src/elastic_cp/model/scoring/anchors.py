@@ -1,7 +1,7 @@
 """A few nonzeros of each block, around which a log link's absent cells are drawn.
 
 Such a model peaks at the data, on too few cells to be found from its rows alone. A cell is an anchor by a
-hash of its place in its block. So a worker, `verify` and the parts of a verification all choose the same.
+hash of its place in its block. So a worker, `verify` and the nodes that verify all choose the same.
 """
 
 import math
@@ -80,8 +80,8 @@ class Anchors:
         chosen = _lots(local) < MULTIPLES[-1] * self._chance
         self._found.append(np.column_stack([rows[chosen] for rows in cells]))
 
-    def add(self, found: Sequence[Sequence[int]]) -> None:
-        self._found.append(np.array(found, np.int64).reshape(-1, len(self._firsts)))
+    def add(self, found: Array) -> None:
+        self._found.append(found)
 
     def found(self) -> Array:
         return np.concatenate(self._found)

@@ -66,7 +66,7 @@ class EntrySums:
         self.margins = [np.zeros(len(rows)) for rows in factors]
         self._loss, self._mask, self._only_given = loss, mask, only_given
         number = np.float32 if all(rows.dtype == np.float32 for rows in factors) else np.float64
-        self._factors = [np.ascontiguousarray(rows, number) for rows in factors]
+        self.factors = [np.ascontiguousarray(rows, number) for rows in factors]
         self._weights = np.ascontiguousarray(weights, dtype=np.float64)
         self._margin_locks = [threading.Lock() for _ in factors]
         self._lock = threading.Lock()
@@ -75,10 +75,7 @@ class EntrySums:
 
     def add(self, indices: Sequence[Array], values: Array) -> None:
         """Adds cells that no other call names. Several threads may call this at once."""
-        cells = [np.ascontiguousarray(rows, np.int64) for rows in indices]
-        x = np.ascontiguousarray(values, np.float64)
-        if not (x.all() or self._only_given):
-            cells, x = [rows[x != 0] for rows in cells], x[x != 0]
+        cells, x = _nonzeros(indices, values, self._only_given)
         if not len(x):
             return
         for mode, rows in enumerate(cells):
@@ -86,8 +83,8 @@ class EntrySums:
         loss = self._loss
         if loss.log_link:
             self.anchors.offer(cells)
-        m = _evaluate(self._factors, self._weights, cells)
-        own = float(loss.of_entries(x, m, observed := self._observed(cells)).sum())
+        m = _evaluate(self.factors, self._weights, cells)
+        own = float(loss.of_entries(x, m, observed := _observed(self._mask, cells)).sum())
         beyond = own if loss.positive else own - float(loss.of_entries(ZERO, m, observed).sum())
         reference = loss.of_entries(x, ZERO, observed) if loss.signed else loss.least_of_entries(x, observed)
 
@@ -97,9 +94,6 @@ class EntrySums:
             self._terms.append((own, beyond, float(reference.sum())))
         if self._kept is not None:
             self._kept.add(x, cells)
-
-    def _observed(self, cells: Cells) -> Array | None:
-        return self._mask.at([cells[mode] for mode in self._mask.modes]) if self._mask else None
 
     def terms(self) -> Terms:
         own, beyond, reference = (math.fsum(terms[i] for terms in self._terms) for i in range(3))
@@ -145,8 +139,8 @@ class Recomputation(EntrySums):
             mask,
             settings.only_given,
         )
-        self.knows_null = True
-        """If not, the null loss in `result` means nothing."""
+        self.null_at_entries: float | None = None
+        """The `NullSums` of entries that were added elsewhere, if it `needs_entries_again`."""
         self._seed, self._sampling, self._deviance = settings.seed, sampling, deviance
         self._blocks = math.prod(grid)
         self._layers = [
@@ -161,25 +155,32 @@ class Recomputation(EntrySums):
         ):
             self._kept = _KeptEntries(shape)
 
+    @property
+    def needs_entries_again(self) -> bool:
+        return self._kept is not None
+
     def add_sums(
-        self, nnz: int, terms: Terms, margins: Sequence[tuple[Array, Array]], anchors: Sequence[Sequence[int]]
+        self, nnz: int, total: float, terms: Terms, margins: Sequence[tuple[Array | slice, Array]], anchors: Array
     ) -> None:
         """Adds cells that were summed elsewhere. Each margin is some distinct rows, and their sums."""
-        self.nnz += nnz
+        self.nnz, self.total = self.nnz + nnz, self.total + total
         self._terms.append(terms)
         self.anchors.add(anchors)
-        for margin, (rows, sums) in zip(self.margins, margins, strict=False):
+        for margin, (rows, sums) in zip(self.margins, margins, strict=True):
             margin[rows] += sums
-        self.knows_null = self._kept is None
+
+    def null_model(self) -> tuple[list[Array], float]:
+        """Each mode's shares, and the total. Call it after the last `add`."""
+        total = float(self._null[0].sum())
+        return [margin / total for margin in self._null], total
 
     def result(self, map_with: Map = map) -> tuple[Score, Baseline]:
         """Call it once, after the last `add`. `map_with` may be a thread pool's `map`."""
         loss = self._loss
         own, _, reference = self.terms()
-        self._null = self._null_margins()
         total = float(self._null[0].sum())
         blocks = self._all_cells(self._seed, LEAST_BLOCK_SAMPLE, self._sampling)
-        shape = list(map(len, self._factors))
+        shape = list(map(len, self.factors))
         dark = self._mask.dark_cells(shape) if self._mask else 0
         is_dense = self._only_given or self.nnz + dark == math.prod(shape)
         score = Score(own) if is_dense else self._score(blocks, map_with)
@@ -192,7 +193,7 @@ class Recomputation(EntrySums):
 
     def without_the_sample(self, map_with: Map = map) -> SecondSum:
         """From every cell if that is affordable, and otherwise from another sample. After `result`."""
-        cells = math.prod(map(len, self._factors))
+        cells = math.prod(map(len, self.factors))
         blocks = self._all_cells(
             self._seed + 1, cells if cells <= MOST_CELLS_SUMMED else LEAST_BLOCK_SAMPLE, "strata"
         )
@@ -207,8 +208,9 @@ class Recomputation(EntrySums):
         total = float(self._null[0].sum())
         return float(sum(map_with(lambda block: block[0]().null_cost(self._loss, total), blocks)))
 
-    def _null_margins(self) -> list[Array]:
-        """Those of the null model over all cells. Under a mask, each mode is fitted to the data's in turn."""
+    @functools.cached_property
+    def _null(self) -> list[Array]:
+        """The margins of the null model over all cells. Under a mask, each is fitted in turn."""
         total, mask = self.margins[0].sum(), self._mask
         if self._only_given:
             total *= math.prod(map(len, self.margins)) / self.nnz
@@ -232,7 +234,7 @@ class Recomputation(EntrySums):
 
     def _all_cells(self, seed: int, least_draws: int, sampling: Sampling) -> list[_BlockCells]:
         """Each block's are made when they are needed, since they keep their sample."""
-        fullness, total = self.nnz / math.prod(map(len, self._factors)), float(self._null[0].sum())
+        fullness, total = self.nnz / math.prod(map(len, self.factors)), float(self._null[0].sum())
 
         def make(block: int, layers: tuple[slice, ...]) -> AllCells:
             margins = [margin[layer] for margin, layer in zip(self._null, layers, strict=True)]
@@ -252,7 +254,7 @@ class Recomputation(EntrySums):
     def _score(self, blocks: list[_BlockCells], map_with: Map) -> Score:
         def if_absent(block: _BlockCells) -> Score:
             cells, layers = block
-            rows = [factor[layer] for factor, layer in zip(self._factors, layers, strict=True)]
+            rows = [factor[layer] for factor, layer in zip(self.factors, layers, strict=True)]
             model = functools.partial(_evaluate, rows, self._weights)
             return cells().cost(self._loss, rows, self._weights, model)
 
@@ -264,16 +266,37 @@ class Recomputation(EntrySums):
             own, null = np.concatenate(self.margins), np.concatenate(self._null)
             logs = np.log(null[own > 0] / total)
             return float(-self.margins[0].sum() * math.log(total) - own[own > 0] @ logs)
-        shares = [margin / total for margin in self._null]
-
-        def of_batch(extent: tuple[int, int]) -> float:
-            x, cells = kept.read(*extent)
-            mean = total * math.prod(share[rows] for share, rows in zip(shares, cells, strict=True))
-            m = self._loss.model_for(np.asarray(mean))
-            return beyond_absent(self._loss, x, m, self._only_given, self._observed(cells))
-
+        sums = NullSums(self._loss, *self.null_model(), self._mask, self._only_given)
         with kept.file:
-            return math.fsum(map_with(of_batch, kept.extents))
+            list(map_with(lambda extent: sums.add(*kept.read(*extent)), kept.extents))
+        return sums.total() + (self.null_at_entries or 0.0)
+
+
+class NullSums:
+    """What the null model costs at some cells, beyond absent ones. Several threads may add to it."""
+
+    def __init__(self, loss: Loss, shares: Sequence[Array], total: float, mask: Mask | None, only_given: bool) -> None:
+        self._loss, self._shares, self._total = loss, shares, total
+        self._mask, self._only_given = mask, only_given
+        self._terms: list[float] = []
+
+    def add(self, indices: Sequence[Array], values: Array) -> None:
+        cells, x = _nonzeros(indices, values, self._only_given)
+        mean = self._total * math.prod(share[rows] for share, rows in zip(self._shares, cells, strict=True))
+        m = self._loss.model_for(np.asarray(mean))
+        self._terms.append(beyond_absent(self._loss, x, m, self._only_given, _observed(self._mask, cells)))
+
+    def total(self) -> float:
+        return math.fsum(self._terms)
+
+
+def _nonzeros(indices: Sequence[Array], values: Array, keeps_zeros: bool) -> tuple[list[Array], Array]:
+    cells, x = [np.ascontiguousarray(rows, np.int64) for rows in indices], np.ascontiguousarray(values, np.float64)
+    return (cells, x) if keeps_zeros or x.all() else ([rows[x != 0] for rows in cells], x[x != 0])
+
+
+def _observed(mask: Mask | None, cells: Cells) -> Array | None:
+    return mask.at([cells[mode] for mode in mask.modes]) if mask else None
 
 
 class _KeptEntries:
@@ -296,9 +319,9 @@ class _KeptEntries:
             self.file.write(records.data)
             self.file.flush()
 
-    def read(self, offset: int, length: int) -> tuple[Array, Cells]:
+    def read(self, offset: int, length: int) -> tuple[Cells, Array]:
         records = np.frombuffer(os.pread(self.file.fileno(), length, offset), self._record)
-        return records["x"], [records[mode] for mode in self._modes]
+        return [records[mode] for mode in self._modes], records["x"]
 
 
 def _evaluate(factors: Sequence[Array], weights: Array, cells: Cells) -> Array:

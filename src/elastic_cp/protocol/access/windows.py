@@ -1,7 +1,4 @@
-"""How a client finds and reads some days of a dataset, without a job.
-
-It pins no version. All its files are named by one record, so a change can only make it begin again.
-"""
+"""How a client finds some days of a dataset, and reads its lists, without a job."""
 
 import asyncio
 import functools
@@ -43,7 +40,7 @@ class FoundWindow(NamedTuple):
     inputs: Inputs
     options: InputOptions
     """Completed from the dataset's."""
-    holders: dict[str, list[Member]]
+    inventory: Inventory
 
 
 async def find_window(control: Control, name: str, given: InputOptions) -> FoundWindow:
@@ -53,10 +50,9 @@ async def find_window(control: Control, name: str, given: InputOptions) -> Found
     inputs, options = window_of(name, record := await with_lists(control, record), given)
     files = [file for own in tile_files(inputs.sources) for file in own.named()]
     inventory = await _find(control, files)
-    holders = {file.name: inventory.of(file.name) for file in files}
     assert inputs.dataset is not None
     inputs = replace(inputs, dataset=replace(inputs.dataset, options=replace(record.options, unknown=None)))
-    return FoundWindow(record, readable(inputs, inventory), options, holders)
+    return FoundWindow(record, readable(inputs, inventory), options, inventory)
 
 
 async def _until_ready(control: Control, name: str) -> None:
@@ -99,8 +95,13 @@ async def read_whole(control: Control, file: Named, kind: type[T]) -> T:
 
 
 async def _read(control: Control, file: Named) -> Array:
-    holders = {file.name: (await _find(control, [file])).of(file.name)}
-    return await WindowReader(control, holders).packed(file)
+    request, roll_call = Get(file.name, file.stored.checksum), RollCall(control.alive)
+    for holder in (await _find(control, [file])).of(file.name):
+        asking = ask(control.network, holder.address, request, math.inf)
+        data: Array | None = await first(asking, roll_call.until_lost(holder.incarnation))
+        if data is not None and stored_format.checksum(data) == request.checksum:
+            return data
+    raise _out_of_reach(file)
 
 
 async def _find(control: Control, files: Sequence[Named]) -> Inventory:
@@ -110,39 +111,6 @@ async def _find(control: Control, files: Sequence[Named]) -> Inventory:
     for file in (file for file in files if not inventory.of(file.name)):
         raise _out_of_reach(file)
     return inventory
-
-
-class WindowReader:
-    def __init__(self, control: Control, holders: dict[str, list[Member]]) -> None:
-        self._control, self._holders = control, holders
-
-    @functools.cached_property
-    def _roll_call(self) -> RollCall:
-        return RollCall(self._control.alive)
-
-    async def parts(self, tiles: TileFile, span: Span) -> Array:
-        request = GetParts(tiles.file.name, tiles.file.stored.checksum, span)
-        return await self._from_any(tiles.file, request, span.matches)
-
-    async def cancelled(self, tiles: TileFile) -> Array:
-        return (await self.whole(tiles.cancelled, Cancelled)).rows() if tiles.cancelled else NO_ROWS
-
-    async def whole(self, file: Named, kind: type[T]) -> T:
-        return stored_format.unpack(await self.packed(file), kind)
-
-    async def packed(self, file: Named) -> Array:
-        request = Get(file.name, checksum := file.stored.checksum)
-        return await self._from_any(file, request, lambda data: stored_format.checksum(data) == checksum)
-
-    async def _from_any(
-        self, file: Named, request: Get | GetParts, is_sound: Callable[[Array], bool]
-    ) -> Array:
-        for holder in self._holders[file.name]:
-            asking = ask(self._control.network, holder.address, request, math.inf)
-            data: Array | None = await first(asking, self._roll_call.until_lost(holder.incarnation))
-            if data is not None and is_sound(data):
-                return data
-        raise _out_of_reach(file)
 
 
 def _out_of_reach(file: Named) -> Unreachable:

@@ -6,6 +6,7 @@ much. The tables last as long as the epoch. See journal/counting-cells-where-the
 
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.losses import loss_named
@@ -16,6 +17,7 @@ from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, PORTION_ROWS, LocatedTiles, Parts
+from elastic_cp.protocol.windows.scans import Scanner
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.cell_builder import opened_from
 from elastic_cp.tensor.blocks.draft import Draft
@@ -29,11 +31,6 @@ from elastic_cp.tensor.stored.window import Question, Window
 from elastic_cp.tensor.sums.cells import CellCounts, total
 
 BRANCHES = 8
-FEW_CELLS, CELLS_A_ROW, MOST_CELLS = 1 << 20, 32, 1 << 30
-"""A large table must not have far more cells than rows, since their shuffle would then be quicker."""
-BYTES_A_CELL = 16
-"""Of a node's memory, for its table and for those that it adds up."""
-
 
 class CountCells(Request[int | None], frozen=True):
     """Answered with the rows that were kept, or with None where they have too many cells."""
@@ -76,38 +73,15 @@ class CellTables:
         self._own: tuple[Question, CellCounts] | None = None
 
     async def count(self, request: CountCells) -> int | None:
-        session, parts, located = self._session, self._parts, request.files
+        session = self._session
         note_size(session.opened.party, request.rows)
-        question, compute = await received(session, request.question, Question), session.threads.compute
-        columns, rows = question.read_columns, sum(own.tiles.rows for own in located)
-        async with parts.holding_small(located):
-            files = await few_at_a_time((parts.open(own, columns) for own in located), FILES_AT_ONCE)
-            window = await compute(lambda: Window(question, files))
-            counter = await compute(lambda: CellCounter(window))
-            room = min(session.pool.budget, session.host.me.memory_bytes) / BYTES_A_CELL
-            if request.is_bound and counter.cells > max(FEW_CELLS, min(CELLS_A_ROW * rows, room, MOST_CELLS)):
-                return None
-            most_rows = min(PORTION_ROWS, portion_rows(session.pool.budget))
-            due = [
-                (file, step)
-                for file, own in enumerate(located)
-                for step in steps(own.tiles.low, own.tiles.high, own.tiles.rows, most_rows)
-            ]
-
-            async def read(at: int) -> list[Portion]:
-                wanted = [(located[file], files[file], columns) for file, _ in due[at : at + 1]]
-                return await parts.portions(wanted, *due[at][1], session.pool) if wanted else []
-
-            def add(file: int, step: tuple[int, int], portion: Portion) -> None:
-                for cut in portion.cuts(*step):
-                    counter.add(file, cut)
-
-            portions = await read(0)
-            for at, own in enumerate(due):
-                session.share_done = at / len(due)
-                _, portions = await both(compute(partial(add, *own, *portions)), read(at + 1))
-        self._own = question, await compute(counter.finish)
-        return window.kept
+        question = await received(session, request.question, Question)
+        scanner = Scanner(self._parts, session.threads, session.pool, question, partial(setattr, session, "share_done"))
+        memory = min(session.pool.budget, session.host.me.memory_bytes) if request.is_bound else None
+        if (counts := await scanner.count(request.files, question.schema.modes, memory)) is None:
+            return None
+        self._own = question, counts
+        return await session.threads.compute(lambda: int(counts.counts.sum(dtype=np.int64)))
 
     async def sum(self, request: SumCells) -> CellCounts:
         if self._own is None:

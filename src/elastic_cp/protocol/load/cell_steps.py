@@ -32,7 +32,7 @@ MOST_LOSSES = 3
 async def fill_blocks(view: View, inputs: Inputs) -> Grid | None:
     """Chooses the grid too. None where the rows must be shuffled."""
     if (
-        not (inputs.dataset and columns_of_cells(_question(view, inputs)))
+        not (inputs.dataset and columns_of_cells(_question(view, inputs), inputs.schema.modes))
         or view.writer.losses() >= MOST_LOSSES
     ):
         return None

@@ -8,7 +8,7 @@ from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.windows.parts import span_of_index
 from elastic_cp.tensor.source import Batch
-from elastic_cp.tensor.stored.batches import Coded, coded_batches
+from elastic_cp.tensor.stored.batches import batches
 from elastic_cp.tensor.stored.file_format import Span
 from elastic_cp.tensor.stored.window import Question
 
@@ -16,12 +16,6 @@ from elastic_cp.tensor.stored.window import Question
 def local_batches(
     path: str, tiles: TileFile, cancelled: Array, question: Question, piece: int
 ) -> Iterator[Batch]:
-    return (own.batch() for own in local_codes(path, tiles, cancelled, question, piece))
-
-
-def local_codes(
-    path: str, tiles: TileFile, cancelled: Array, question: Question, piece: int
-) -> Iterator[Coded]:
     """Blocks on the disk."""
 
     def read(span: Span) -> Array:
@@ -37,4 +31,4 @@ def local_codes(
             raise Refused("missing", f"a copy of {tiles.file.name} is damaged")
         return data
 
-    return coded_batches(read, span_of_index(tiles), cancelled, question, piece)
+    return batches(read, span_of_index(tiles), cancelled, question, piece)

@@ -159,14 +159,13 @@ def inspect(
     return replace(found, superseded=len(source.superseded.positions))
 
 
-class _LabelCounts:
+class _LabelCounts(msgspec.Struct, eq=False):
     """Exact rows for each label until the labels are too many, and their lowest hashes, which count them."""
 
-    def __init__(self) -> None:
-        self.labels: Labels | None = None
-        self.rows: np.ndarray = np.empty(0)
-        self.overflowed = False
-        self._lowest_hashes: np.ndarray = np.empty(0, np.uint64)
+    labels: Labels | None = None
+    rows: np.ndarray = msgspec.field(default_factory=lambda: np.empty(0))
+    overflowed: bool = False
+    _lowest_hashes: np.ndarray = msgspec.field(default_factory=lambda: np.empty(0, np.uint64))
 
     def add(self, column: pa.Array) -> None:
         if self.overflowed and not pa.types.is_dictionary(column.type):
@@ -211,11 +210,11 @@ class _LabelCounts:
         return Counter(dict(sorted(zip(labels, map(int, self.rows), strict=True))))
 
 
-class _Times:
+class _Times(msgspec.Struct, eq=False):
     """Whether some label of one mode has two times. Until one has, those with the lowest hashes are kept."""
 
-    def __init__(self) -> None:
-        self.are_two, self._pairs = False, np.empty((2, 0), np.uint64)
+    are_two: bool = False
+    _pairs: np.ndarray = msgspec.field(default_factory=lambda: np.empty((2, 0), np.uint64))
 
     def add(self, labels: np.ndarray, times: np.ndarray) -> None:
         """Hashes, for each row."""
@@ -228,6 +227,20 @@ class _Times:
     def absorb(self, other: Self) -> None:
         self.are_two |= other.are_two
         self.add(*other._pairs)
+
+
+class CensusCounts(msgspec.Struct, frozen=True, eq=False):
+    """A census as it travels."""
+
+    rows: int
+    dropped: int
+    labels: list[_LabelCounts]
+    times: list[_Times]
+    surveys: list[Survey]
+    seen: Seen
+    hours: DayHours
+    hours_met: DayHours
+    value_range: tuple[float, float]
 
 
 class Census:
@@ -268,16 +281,20 @@ class Census:
         self._surveys = [merge_surveys([*self._surveys, seen])]
         self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
 
-    def absorb(self, other: Self) -> None:
-        for own, its in zip(self._counts, other._counts, strict=True):
+    def counts(self) -> CensusCounts:
+        surveys, hours = [merge_surveys(self._surveys)] if self._surveys else [], (self.hours, self._hours_met)
+        return CensusCounts(self.rows, self._dropped, self._counts, self._times, surveys, self.seen, *hours, self._value_range)
+
+    def absorb_counts(self, other: CensusCounts) -> None:
+        for own, its in zip(self._counts, other.labels, strict=True):
             own.absorb(its)
-        for times, theirs in zip(self._times, other._times, strict=True):
+        for times, theirs in zip(self._times, other.times, strict=True):
             times.absorb(theirs)
-        self.rows, self._dropped = self.rows + other.rows, self._dropped + other._dropped
+        self.rows, self._dropped = self.rows + other.rows, self._dropped + other.dropped
         self.seen, self.hours = self.seen | other.seen, joined_hours(self.hours + other.hours)
-        self._hours_met = joined_hours(self._hours_met + other._hours_met)
-        self._surveys += other._surveys
-        lows, highs = zip(self._value_range, other._value_range, strict=True)
+        self._hours_met = joined_hours(self._hours_met + other.hours_met)
+        self._surveys += other.surveys
+        lows, highs = zip(self._value_range, other.value_range, strict=True)
         self._value_range = min(lows), max(highs)
 
     def require_all(self, *, is_sample: bool) -> None:
@@ -357,7 +374,7 @@ class _FileCensus(Census):
         return part
 
     def absorb(self, other: Self) -> None:
-        super().absorb(other)
+        self.absorb_counts(other.counts())
         self._rows.update(other._rows)
         self._pieces.update(other._pieces)
         self._source.samples += other._source.samples

@@ -1,6 +1,6 @@
 """A stored file's rows as batches, for whatever cannot use its tiles as they lie."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 
 import numpy as np
@@ -35,49 +35,31 @@ def prefixes_of(hashes: range) -> tuple[int, int]:
     return hashes.start // HASHES, -(-hashes.stop // HASHES)
 
 
-def batches(
-    read: Callable[[Span], Array],
-    end: Span,
-    cancelled: Array,
-    question: Question,
-    piece: int,
-    hashes: range = ALL_HASHES,
-) -> Iterator[Batch]:
-    return (own.batch() for own in coded_batches(read, end, cancelled, question, piece, hashes))
-
-
-def coded_batches(
-    read: Callable[[Span], Array],
-    end: Span,
-    cancelled: Array,
-    question: Question,
-    piece: int,
-    hashes: range = ALL_HASHES,
-) -> Iterator["Coded"]:
-    """`read` gives bytes of the file that match a span, and `end` is the span of its index.
-
-    Only the long column's labels with these hashes are read.
-    """
+def batches(read: Callable[[Span], Array], end: Span, cancelled: Array, question: Question, piece: int) -> Iterator[Batch]:
+    """`read` gives bytes of the file that match a span, and `end` is the span of its index."""
     index, columns = Index.decode(read(end)), question.read_columns
-    first, stop = np.searchsorted(index.first_rows[:-1], (piece * PIECE_ROWS, (piece + 1) * PIECE_ROWS))
-    within = index.tiles_between(*(prefixes := prefixes_of(hashes)))
-    if not (tiles := range(max(first, within.start), min(stop, within.stop))):
+    if not (tiles := range(*np.searchsorted(index.first_rows[:-1], (piece * PIECE_ROWS, (piece + 1) * PIECE_ROWS)))):
         return
-    coded = (at for at in columns if index.columns[at].coding != Coding.PLAIN)
-    lists = {at: unpacked_heads(read(index.span_of_list(at)), index.columns[at]).labels for at in coded}
+    listed = (at for at in columns if index.columns[at].coding != Coding.PLAIN)
+    lists = {at: unpacked_heads(read(index.span_of_list(at)), index.columns[at]).labels for at in listed}
     file = OpenFile(index, lists, cancelled)
     window = Window(question, [file])
     spans = {section: index.span(section, tiles) for section in (HEADS, *columns)}
     portion = Portion(file, tiles, {section: span.split(read(span)) for section, span in spans.items()})
+    yield from (own.batch() for own in coded(window, portion.cuts(0, HASHES), ALL_HASHES))
+
+
+def coded(window: Window, coming: Iterable[Cut], hashes: range) -> Iterator["Coded"]:
+    """Of a window with one file: the rows of the long column's labels that have these hashes."""
     cuts: list[Cut] = []
-    for cut in portion.cuts(*prefixes):
+    for cut in coming:
         is_full = sum(own.size for own in cuts) >= BATCH_ROWS
         if cuts and (is_full or cut.value_type != cuts[0].value_type or _goes_on(cuts[-1], cut)):
-            yield Coded(question, window, cuts)
+            yield Coded(window.question, window, cuts)
             cuts = []
         cuts.append(cut if hashes == ALL_HASHES else _within(cut, hashes))
     if cuts:
-        yield Coded(question, window, cuts)
+        yield Coded(window.question, window, cuts)
 
 
 def _goes_on(cut: Cut, following: Cut) -> bool:

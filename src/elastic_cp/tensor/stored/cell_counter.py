@@ -1,6 +1,7 @@
 """Counts a window's rows by cell, without unpacking them. `native/blocks/counts.c` has the loop."""
 
 import math
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -9,16 +10,17 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.receipts import Unsent
+from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.stored.file_reader import Cut
 from elastic_cp.tensor.stored.window import LEFT_OUT, Question, Window
 from elastic_cp.tensor.sums.cells import QUARTERS, CellCounts, axis_of, first_quarters
 
 
-def columns_of_cells(question: Question) -> dict[str, int] | None:
+def columns_of_cells(question: Question, modes: Sequence[Mode]) -> dict[str, int] | None:
     """The stored column of each axis. None unless each row counts 1 and short columns give all modes."""
     schema, columns = question.schema, {}
     dated = schema.dated_mode and question.column_of(schema.dated_mode)
-    for mode in sorted(schema.modes, key=lambda mode: not mode.time_part):
+    for mode in sorted(modes, key=lambda mode: not mode.time_part):
         if (column := question.column_of(mode)) is None or (mode.time_part and column != dated):
             return None
         columns[axis_of(mode)] = column
@@ -26,14 +28,14 @@ def columns_of_cells(question: Question) -> dict[str, int] | None:
 
 
 class CellCounter:
-    def __init__(self, window: Window) -> None:
+    def __init__(self, window: Window, modes: Sequence[Mode]) -> None:
         """Takes no memory for the cells until the first rows come."""
         self._window, self._labels, places = window, dict[str, Labels](), dict[int, Array]()
-        for axis, column in (columns_of_cells(window.question) or {}).items():
+        for axis, column in (columns_of_cells(window.question, modes) or {}).items():
             codes = np.unique(np.concatenate([own[column] for own in window.codes]))
             listed = window.lists[column].take(codes := codes[codes != LEFT_OUT])
             if axis == QUARTERS:
-                listed = Labels(first_quarters(listed.values, window.question.schema))
+                listed = Labels(first_quarters(listed.values, modes))
             places[column] = np.zeros(len(window.lists[column]) + 1, np.int64)
             self._labels[axis], places[column][codes] = listed.in_hash_order()
             if axis == QUARTERS:  # So that a week's cells lie together.
@@ -46,21 +48,17 @@ class CellCounter:
         }
         self._low_bytes: Array | None = None
         self._carries: list[Array] = []
-        self._of_file: tuple[int, dict[int, Array]] = -1, {}
 
-    def add(self, file: int, cut: Cut) -> None:
+    def add(self, file: int, cuts: Iterable[Cut]) -> None:
         if self._low_bytes is None:
             self._low_bytes = fresh_bytes(self.cells + 1, huge=True)
-        if self._of_file[0] != file:
-            self._of_file = file, self._offsets_of(file)
-        columns = np.array(
-            [(*cut.packed[at], address(own)) for at, own in self._of_file[1].items()], np.int64
-        )
-        is_kept, live = self._window.marks(file, cut)
-        carries, found = np.empty(cut.size, np.uint32), np.zeros(2, np.int64)
-        call("counts_add", columns, len(columns), cut.size, is_kept, self._low_bytes, carries, found)
-        self._carries.append(carries[: found[1]].copy())
-        self._window.count(live, int(found[0]))
+        offsets, found = self._offsets_of(file), np.zeros(2, np.int64)
+        for cut in cuts:
+            columns = np.array([(*cut.packed[at], address(own)) for at, own in offsets.items()], np.int64)
+            (is_kept, live), carries = self._window.marks(file, cut), np.empty(cut.size, np.uint32)
+            call("counts_add", columns, len(columns), cut.size, is_kept, self._low_bytes, carries, found)
+            self._carries.append(carries[: found[1]].copy())
+            self._window.count(live, int(found[0]))
 
     def finish(self) -> CellCounts:
         counts = np.zeros(self.cells, np.uint8) if self._low_bytes is None else self._low_bytes[: self.cells]

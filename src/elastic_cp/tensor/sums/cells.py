@@ -75,9 +75,9 @@ def axis_of(mode: Mode) -> str:
     return QUARTERS if mode.time_part else mode.source.lower()
 
 
-def first_quarters(quarters: Array, schema: Schema) -> Array:
+def first_quarters(quarters: Array, modes: Sequence[Mode]) -> Array:
     """For each quarter of an hour, the one under which its rows are counted."""
-    step = 1 if any(mode.time_part == "15min" for mode in schema.modes) else _QUARTERS_AN_HOUR
+    step = 1 if any(mode.time_part == "15min" for mode in modes) else _QUARTERS_AN_HOUR
     return np.asarray(quarters // step * step)
 
 

@@ -12,10 +12,10 @@ from functools import partial
 
 import numpy as np
 import pyarrow as pa
-import xxhash
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import decoded
+from elastic_cp.tensor.arrays import as_arrow, decoded
+from elastic_cp.tensor.source import Batch
 
 Records = Callable[[], Iterable[tuple[Array, Array]]]
 """Reads some rows, as pairs of digests and positions."""
@@ -23,13 +23,33 @@ Records = Callable[[], Iterable[tuple[Array, Array]]]
 _BUCKETS = 1 << 10
 _RECORDS_A_SORT = 1 << 20
 _RECORD_BYTES = 32
+_SEEDS = np.array([0x243F6A8885A308D3, 0x13198A2E03707344], np.uint64)
 _LOW_BYTES = np.array([2 ** (8 * count) - 1 for count in range(9)], np.uint64)
 
 
-def digests(columns: Sequence[pa.Array], salt: str) -> Array:
+def of_batch(batch: Batch, positions: Array) -> tuple[Array, Array]:
+    """The digests and the positions of the rows that have a key, whether a filter drops them or not.
+
+    `positions` are of all rows that were read. A third column of the digests sorts as `--order` does.
+    """
+    keys, order = digests(batch.keys), batch.order
+    if order is not None:
+        keys = np.column_stack([keys, order.view(np.uint64) ^ np.uint64(1 << 63)])
+    return keys, positions if batch.keyed_at is None else positions[batch.keyed_at]
+
+
+def without(batch: Batch, positions: Array, superseded: Array) -> Batch:
+    """Its labels and values, but for the rows at the `superseded` positions, which rise."""
+    if not (len(superseded) and len(kept := positions if batch.kept_at is None else positions[batch.kept_at])):
+        return batch
+    near = superseded[slice(*np.searchsorted(superseded, [kept[0], kept[-1] + 1]))]
+    rows = np.flatnonzero(~np.isin(kept, near))
+    return Batch([labels.take(as_arrow(rows)) for labels in batch.labels], batch.values[rows])
+
+
+def digests(columns: Sequence[pa.Array]) -> Array:
     """rows × 2. An integer counts as its digits, since another machine may have the column as text."""
-    seeds = np.frombuffer(xxhash.xxh3_128_digest(salt.encode()), np.uint64)
-    state = np.repeat(seeds[:, None], len(columns[0]), axis=1)
+    state = np.repeat(_SEEDS[:, None], len(columns[0]), axis=1)
     for column in filter(len, columns):
         texts = decoded(column).cast(pa.large_string())
         _, offsets, content = texts.buffers()
@@ -43,11 +63,6 @@ def digests(columns: Sequence[pa.Array], salt: str) -> Array:
             word = words[starts[rows] + done] & _LOW_BYTES[np.minimum(lengths[rows] - done, 8)]
             state[:, rows] = _absorbed(state[:, rows], word)
     return state.T
-
-
-def with_order(keys: Array, order: Array | None) -> Array:
-    """The digests with a third column, which sorts as the signed `order` does."""
-    return keys if order is None else np.column_stack([keys, order.view(np.uint64) ^ np.uint64(1 << 63)])
 
 
 def _absorbed(state: Array, word: Array) -> Array:
@@ -78,7 +93,7 @@ def superseded(sources: Sequence[Records], rows: int, budget_bytes: int, pool: E
 
 def _among_buckets(sources: Sequence[Records], edges: Array, pool: Executor) -> list[Array]:
     cut = [batch for batches in pool.map(partial(_cut_at, edges), sources) for batch in batches]
-    return list(pool.map(_all_but_the_last, ([batch[at] for batch in cut] for at in range(len(edges) - 1))))
+    return list(pool.map(all_but_the_last, ([batch[at] for batch in cut] for at in range(len(edges) - 1))))
 
 
 def _cut_at(edges: Array, source: Records) -> list[list[Array]]:
@@ -93,7 +108,7 @@ def _cut_at(edges: Array, source: Records) -> list[list[Array]]:
     return batches
 
 
-def _all_but_the_last(batches: list[Array]) -> Array:
+def all_but_the_last(batches: list[Array]) -> Array:
     records = np.concatenate(batches or [np.empty((0, 3), np.uint64)])
     # Sorting by one word is quick, and leaves the few records that must be sorted by all.
     order = np.argsort(records[:, 0])

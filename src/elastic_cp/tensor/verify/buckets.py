@@ -132,4 +132,4 @@ def _narrow(values: Array) -> Array:
 
 
 def _call(name: str, *arguments: object) -> int:
-    return libraries.call(libraries.load("client", "matching"), name, *arguments)
+    return libraries.call(libraries.load("tensor", "matching"), name, *arguments)

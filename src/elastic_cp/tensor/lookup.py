@@ -45,7 +45,7 @@ class RowLookup:
         return rows
 
     def _call(self, name: str, *arguments: object) -> None:
-        library = libraries.load("client", "matching")
+        library = libraries.load("tensor", "matching")
         libraries.call(library, name, self._table, len(self._table), *arguments)
 
 

@@ -1,0 +1,1 @@
+"""The parts of `verify` that run wherever the rows are. They share no code with a fit's loading."""

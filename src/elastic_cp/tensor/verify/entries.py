@@ -1,0 +1,66 @@
+"""Rows gathered into cells, in terms of the factors' rows. It shares only the rules for cells with a fit."""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.lookup import ABSENT, RowLookup
+from elastic_cp.tensor.source import Batch, InputOptions, Mode
+from elastic_cp.tensor.verify.buckets import Batches, CellBuckets, Packed
+
+
+class ByArrow(InputOptions, frozen=True):
+    """Options that read files without the loader's own decoders, so that a fault in those is not repeated."""
+
+    decodes_natively = False
+
+
+class UnknownLabel(ElasticError):
+    pass
+
+
+class CellSums(Protocol):
+    def add(self, indices: Sequence[Array], values: Array) -> None: ...
+
+
+def comparable(labels: pa.Array, mode: Mode) -> pa.Array:
+    """Labels of the input or of the result, in one type."""
+    try:
+        return labels.cast(pa.int64() if mode.kind == "integer" else pa.large_string())
+    except pa.ArrowException:
+        raise InputError(f"the input's labels of {mode.name!r} are not of the result's type") from None
+
+
+class Entries:
+    """Packs rows by bucket, and sums each bucket's repeats. Several threads may use it at once."""
+
+    def __init__(self, modes: Sequence[Mode], labels: Sequence[pa.Array], rows: int, threads: int) -> None:
+        """`labels` are the factors', and `rows` is roughly how many will come."""
+        self._modes, self._lookups = modes, list(map(RowLookup, map(comparable, labels, modes)))
+        self.buckets = CellBuckets(list(map(len, labels)), rows, least_buckets=2 * threads)
+
+    def packed(self, batch: Batch, wanted: range, place: str) -> Packed:
+        """The rows of the wanted buckets. `place` names the batch's file."""
+        indices = [lookup.rows(labels) for lookup, labels in zip(self._lookups, batch.labels, strict=True)]
+        for mode, rows, labels in zip(self._modes, indices, batch.labels, strict=True):
+            if rows.min(initial=0) == ABSENT:
+                raise UnknownLabel(
+                    f"{place} has the {mode.name} {labels[int(rows.argmin())].as_py()!r}, and the result has "
+                    "no row for it, so the result is not of this input"
+                )
+        return self.buckets.pack(indices, batch.values, wanted)
+
+    def adder(self, packed: Sequence[Packed], sums: CellSums, *, is_binary: bool) -> Callable[[int], int]:
+        """A function that adds one bucket's cells to `sums`, and returns its number."""
+        batches = Batches(packed)
+
+        def add(bucket: int) -> int:
+            for indices, values in self.buckets.cells(batches, bucket) if packed else ():
+                sums.add(indices, np.minimum(values, 1) if is_binary else values)
+            return bucket
+
+        return add
