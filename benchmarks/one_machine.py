@@ -15,12 +15,10 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
 from job import COMMAND, evict, timed_fit
 
 TENSOR_SEED = 83
 SMALL_CORES = 8
-VERIFIED_PARTS = 16
 
 
 def run_all(commands):
@@ -37,17 +35,6 @@ def generated(folder, *options, parts=1):
         generate = [*COMMAND, "generate", folder, "--seed", TENSOR_SEED, *options]
         run_all([[*generate, "--part", f"{part}/{parts}"] for part in range(parts)])
     return folder
-
-
-def verify_in_parts(result, data):
-    """Files of one number hold the same riders, so each part needs few of the factors' rows."""
-    files = sorted(data.glob("*.parquet"), key=lambda path: path.stem.partition("-")[2])
-    parts = {
-        result.with_suffix(f".{at}"): some for at, some in enumerate(np.array_split(files, VERIFIED_PARTS))
-    }
-    verify = [*COMMAND, "verify", result]
-    run_all([[*verify, *some, "--save-part", part] for part, some in parts.items()])
-    run_all([[*verify, "--from-parts", *parts]])
 
 
 def show(name, figures):
@@ -78,7 +65,7 @@ def main():
             os.sync()
             evict(data)
             show(name, timed_fit(data, options, command=args.command, verify=False, keep=result))
-            verify_in_parts(result, data)
+            run_all([[*COMMAND, "verify", result, data]])
             options += ["--warm-start", result]
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from elastic_cp import InputError, fit, inspect
+from tests.cli.on_nodes import margin_on_nodes
 from tests.tensor.feeds import write_feed
 from tests.tensor.reading_support import save
 from tests.tensor.test_counted_once import NAMES, TIMED, taps
@@ -20,7 +21,7 @@ def test_a_fit_by_key_has_duckdbs_tensor(cluster, tmp_path, seed):
 
     seen = inspect(tmp_path, **feed.options)
     assert (seen.rows, seen.superseded) == (sum(rows for _, rows in feed.days), feed.superseded)
-    margin = cluster.margin([str(tmp_path)], summary.reading(), result.modes, result.modes[:1])
+    margin = margin_on_nodes(cluster, [str(tmp_path)], summary.reading(), result.modes, result.modes[:1])
     assert (margin.sums.sum() == summary.total) == ("since" not in feed.options)  # It reads all dates.
 
 

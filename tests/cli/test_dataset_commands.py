@@ -9,10 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError, anomalies, assign, fit, inspect, verify
-from elastic_cp.client.options import checked
-from elastic_cp.model.problem import Settings
-from elastic_cp.tensor.input import dataset_inspection as inspection
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.protocol.query import census
 from tests.cli.running import COMMAND, TAP_MODES, run, run_json, taps, with_outage
 from tests.cli.test_docs import blocks, desk  # noqa: F401
 
@@ -64,12 +61,10 @@ def test_every_command_answers_as_for_the_files(cluster, feed, tmp_path):
 
 
 @pytest.mark.parametrize("where", ["", "fare=pass", "card=C000300"])
-def test_a_sample_of_the_riders_estimates_the_whole(cluster, feed, where):
+def test_a_sample_of_the_riders_estimates_the_whole(cluster, feed, where, monkeypatch):
     whole = inspect("dataset:feed", cluster=cluster, where=where)
-    options = InputOptions.for_new_job(checked(1, {"where": where}))
-    found = cluster.read_dataset(
-        "feed", options, "poisson", lambda stored: inspection.inspect(stored, Settings(rank=2), 2, 12_000)
-    )
+    monkeypatch.setattr(census, "ROWS_READ", 12_000)
+    found = inspect("dataset:feed", cluster=cluster, where=where)
     assert found.complete == where.startswith("card") and (where or found.rows == whole.rows)
     assert (found.rows, found.modes[0].size) == pytest.approx((whole.rows, whole.modes[0].size), rel=0.2)
 

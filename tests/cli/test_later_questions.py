@@ -12,12 +12,11 @@ from elastic_cp import (
     fit,
     generate_raw,
     inspect,
-    save_part,
     track,
     verify,
-    verify_parts,
 )
 from tests.cli.alike_weeks import MODES, Outage, at, listed_changes, period, week
+from tests.cli.on_nodes import verify_on_nodes
 from tests.client.test_report import what_changed
 
 HOURS = ["card", "station", "time:hour-of-week"]
@@ -156,9 +155,7 @@ def test_midnight_alone_is_still_of_the_day_before(cluster, tmp_path):
         result.predict({"card": ["C1"], "station": ["Stop 01"], "time": [own]}) for own in (at(5), at(4, 20))
     )
     assert midnight == evening
-    for path in files:
-        save_part(result, path, path.with_suffix(".part"))
-    assert verify_parts(result, [path.with_suffix(".part") for path in files]).agrees
+    assert verify_on_nodes(result, files, cluster).agrees
 
 
 @pytest.mark.parametrize("unit", ["s", "us", "ns"])

@@ -6,8 +6,9 @@ from datetime import datetime, timedelta
 
 import pytest
 
-from elastic_cp import InputError, fit, inspect, save_keys, save_part, verify, verify_parts
+from elastic_cp import InputError, fit, inspect, verify
 from tests.cli.dataset_support import FITTED, KEY, taps, voided, write
+from tests.cli.on_nodes import verify_on_nodes
 
 NOON = datetime(2025, 4, 13, 12)
 SPELLINGS = {
@@ -55,18 +56,10 @@ def test_the_row_with_the_greatest_cell_counts_and_ties_go_by_name(cluster, tmp_
     assert taps_by_fare(fit(tmp_path, cluster=cluster, warm_start=result)) == taps_by_fare(result)
 
 
-def test_parts_of_a_verification_know_the_order(cluster, tmp_path):
+def test_a_verification_on_the_nodes_knows_the_order(cluster, tmp_path):
     updates(feed := tmp_path / "feed", SPELLINGS["numbers"])
-    result, paths = (
-        fit(feed, 1, cluster=cluster, modes=FITTED, key=KEY, order="updated"),
-        sorted(feed.iterdir()),
-    )
-    for path in paths:
-        save_keys(result, path, tmp_path / f"keys/{path.stem}.parquet")
-    (tmp_path / "parts").mkdir()
-    for path in paths:
-        save_part(result, path, tmp_path / f"parts/{path.stem}.parquet", keys=tmp_path / "keys")
-    assert verify_parts(result, sorted((tmp_path / "parts").iterdir())).agrees
+    result = fit(feed, 1, cluster=cluster, modes=FITTED, key=KEY, order="updated")
+    assert verify_on_nodes(result, feed, cluster).agrees
 
 
 def test_an_earlier_file_wins_over_one_whose_column_is_all_empty(tmp_path):

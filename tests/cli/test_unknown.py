@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 
 import elastic_cp
+from tests.cli.on_nodes import verify_on_nodes
 from tests.cli.test_docs import blocks, follow
 from tests.model import masked
 
@@ -110,10 +111,8 @@ def test_the_factors_are_at_full_exposure_and_the_losses_are_the_weighted_ones(
     assert elastic_cp.verify(result, folder / "taps").disagreements == []
 
 
-def test_it_is_verified_in_parts(both_weeks, folder, tmp_path):
-    for half in (0, 1):
-        elastic_cp.save_part(both_weeks, folder / "taps" / f"{half}.parquet", tmp_path / f"{half}.part")
-    assert elastic_cp.verify_parts(both_weeks, sorted(tmp_path.glob("*.part"))).disagreements == []
+def test_it_is_verified_on_the_nodes(both_weeks, folder, cluster):
+    assert verify_on_nodes(both_weeks, folder / "taps", cluster).disagreements == []
 
 
 def test_rows_inside_a_dark_range_are_left_out_and_counted(fit, both_weeks, all_taps):

@@ -1,28 +1,13 @@
-"""A fit with a key is verified whole, and in parts whose rows correct each other's."""
+"""A fit with a key is verified here, and on nodes whose rows correct each other's."""
 
 import shutil
 
 import pytest
 
 import elastic_cp
-from elastic_cp import save_keys
-from tests.cli.running import run
+from tests.cli.on_nodes import verify_on_nodes
 
 MODES = ["card", "station", "time:hour-of-week", "fare"]
-
-
-def in_parts(result, shares, folder, keys=()):
-    parts = [folder / f"{number}.part" for number in range(len(shares))]
-    for share, part in zip(shares, parts, strict=True):
-        elastic_cp.save_part(result, share, part, keys=keys, memory_bytes=200_000)
-    return elastic_cp.verify_parts(result, parts)
-
-
-def shared_keys(result, shares, folder):
-    folder.mkdir()
-    for number, share in enumerate(shares):
-        save_keys(result, share, folder / str(number))
-    return folder
 
 
 @pytest.mark.parametrize(
@@ -40,10 +25,7 @@ def test_a_feed_with_late_repeated_and_corrected_rows(cluster, tmp_path, format,
     assert result.summary.total + result.summary.dropped_rows == feed.taps
     assert (whole := elastic_cp.verify(result, feed.folder, memory_bytes=100_000)).agrees
 
-    shares = [list(feed.files[first::3]) for first in range(3)]
-    with pytest.raises(elastic_cp.InputError, match="--save-keys"):
-        in_parts(result, shares, tmp_path)
-    found = in_parts(result, shares, tmp_path, shared_keys(result, shares, tmp_path / "keys"))
+    found = verify_on_nodes(result, feed.folder, cluster)
     assert found.agrees and found.loss == pytest.approx(whole.loss, rel=1e-12)
 
     clean = elastic_cp.generate_raw(tmp_path / "clean", 600, 12, format=format)
@@ -62,16 +44,4 @@ def test_the_jobs_order_decides_among_small_files_that_have_moved(cluster, tmp_p
         shutil.copy(path, tmp_path / f"taps/{number:02}.csv")
     result = elastic_cp.fit(tmp_path / "taps", 1, tmp_path / "out", cluster=cluster, key=["tap"])
     assert result.summary.total == 400 and elastic_cp.verify(result, moved).agrees
-
-    keys, shares = tmp_path / "keys", [moved[::2], moved[1::2]]
-    with pytest.raises(elastic_cp.InputError, match=r"wrong.*--save-keys"):
-        in_parts(result, shares, tmp_path)
-    assert in_parts(result, shares, tmp_path, shared_keys(result, shares, keys)).agrees
-    run("verify", result.path, *shares[0], "--save-keys", keys / "0")
-    run("verify", result.path, *shares[1], "--save-part", tmp_path / "1.part", "--keys", keys / "0")
-    assert elastic_cp.verify_parts(result, tmp_path.glob("*.part")).agrees
-    with pytest.raises(elastic_cp.InputError, match="exists and is not"):
-        save_keys(result, shares[0], moved[0])
-    (keys / "0").write_bytes((keys / "0").read_bytes()[:-9])
-    with pytest.raises(elastic_cp.InputError, match="cut off"):
-        in_parts(result, shares, tmp_path, keys)
+    assert verify_on_nodes(result, moved, cluster).agrees

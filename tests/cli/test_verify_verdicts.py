@@ -1,15 +1,12 @@
 """`verify` accepts every untouched result, and no damaged one."""
 
-import shutil
-
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp import Coordinates, InputError, Result, fit, save_part, verify, verify_parts
-from elastic_cp.client.verify.part_files import Part
+from elastic_cp import Coordinates, fit, verify
+from tests.cli.on_nodes import verify_on_nodes
 from tests.cli.running import run
 
 
@@ -59,38 +56,10 @@ def test_a_figure_that_is_not_finite_never_agrees(cluster, tmp_path, loss, entry
     run("verify", result.path, path, status=1)
 
 
-@pytest.fixture
-def summed(cluster, tmp_path):
-    """A result, and a part that was summed against it."""
-    pq.write_table(planted(0, 0.03)[::2], path := tmp_path / "in.parquet")
-    result = fit(path, 2, tmp_path / "out", cluster=cluster, owners=1)
-    save_part(result, path, tmp_path / "in.part")
-    return result, tmp_path / "in.part"
-
-
-def test_parts_pass_only_the_factors_that_they_were_summed_against(summed, tmp_path):
-    result, part = summed
-    copy = Result(shutil.copytree(result.path, tmp_path / "copy"))
-    rewrite(copy, "b", lambda table: table)
-    assert verify_parts(copy.path, part).agrees
-    rewrite(copy, "b", backwards)
-    with pytest.raises(InputError, match="other factors"):
-        verify_parts(copy.path, part)
-
-
-def test_a_part_of_format_1_says_what_it_cannot_show(summed):
-    result, path = summed
-    msgspec.structs.replace(Part.read(path, result.summary), format=1, model=None).write(path)
-    found = verify_parts(result, path)
-    assert found.agrees and any("these factors" in line for line in found.unchecked)
-
-
-def test_a_part_whose_unsigned_ids_are_all_small(cluster, tmp_path):
+def test_a_file_whose_unsigned_ids_are_all_small(cluster, tmp_path):
     paths = [tmp_path / f"{number}.parquet" for number in range(2)]
     for path, first in zip(paths, (0, 2**63), strict=True):
         cards = np.arange(40, dtype=np.uint64) % 9 + np.uint64(first)
         pq.write_table(pa.table({"card": cards, "stop": np.arange(40) % 4}), path)
     result = fit(paths, 1, cluster=cluster)
-    for path in paths:
-        save_part(result, path, path.with_suffix(".part"))
-    assert verify_parts(result, [path.with_suffix(".part") for path in paths]).agrees
+    assert verify_on_nodes(result, paths, cluster).agrees

@@ -4,7 +4,7 @@ import secrets
 
 import pytest
 
-from elastic_cp import InputError, anomalies, fit, save_keys
+from elastic_cp import InputError, anomalies, fit
 from elastic_cp.client.results.counts import with_changes
 from elastic_cp.client.results.folder import ResultFolder
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
@@ -57,12 +57,6 @@ def test_a_station_keeps_its_name_through_a_long_closure(cluster):
         result = fit(outage.taken_from(week(number)), cluster=cluster, warm_start=result, unknown=listed)
         assert "Stop 09" in (page := result.report().read_text())
         assert "example.org" not in page
-
-
-def test_keys_are_saved_in_a_new_folder(cluster, tmp_path):
-    week(0, cards=50).rename_axis("tap").to_csv(taps := tmp_path / "taps.csv")
-    save_keys(fit(taps, 1, cluster=cluster, modes=MODES, key=["tap"]), taps, tmp_path / "keys/host")
-    assert (tmp_path / "keys/host").stat().st_size
 
 
 def test_the_filling_of_a_dark_station_moves_no_components_count(cluster, monkeypatch):

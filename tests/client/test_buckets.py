@@ -3,7 +3,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from elastic_cp.client.verify import buckets
+from elastic_cp.tensor.verify import buckets
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -9,9 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 
 import elastic_cp
-from elastic_cp import save_part, verify, verify_parts
+from elastic_cp import verify
 from elastic_cp.client.verify.verification import judge
-from elastic_cp.model.exchange import Score
+from elastic_cp.model.exchange import Baseline, Score
 from tests.client.test_verification import case
 
 
@@ -28,13 +28,7 @@ def test_parts_find_the_same_sample(tmp_path, loss):
     options = {"modes": list("abcd"), "grid": (2, 1, 1, 1), "nodes": 2, "time_limit": 2}
     result = elastic_cp.fit(files, 6, tmp_path / "out", loss=loss, **options)
     assert result.summary.standard_error and result.summary.sampling == "strata"
-    for path in files:
-        save_part(result, path, path.with_suffix(".part"))
-    whole, in_parts = (
-        verify(result, files),
-        verify_parts(result, [path.with_suffix(".part") for path in files]),
-    )
-    assert whole.agrees and in_parts.agrees and in_parts.loss == pytest.approx(whole.loss, rel=1e-9)
+    assert verify(result, files).agrees
 
     path = tmp_path / "out/result.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"sampling": "margins"}))
@@ -45,5 +39,5 @@ def test_parts_find_the_same_sample(tmp_path, loss):
 def test_a_fit_above_one_fails_whatever_its_standard_error(tmp_path):
     figures = {"loss": -5.0, "standard_error": 50.0, "null_loss": 100.0, "saturated_loss": 0.0, "fit": 1.05}
     summary = msgspec.structs.replace(case(tmp_path).summary, **figures)
-    (complaint,) = judge(summary, Score(-5.0, 2500.0), 100.0, 0.0, None).disagreements
+    (complaint,) = judge(summary, Score(-5.0, 2500.0), Baseline(100.0, 0.0), summary.nnz).disagreements
     assert "no share of deviance" in complaint

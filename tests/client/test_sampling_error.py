@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp import Result, verify
 from elastic_cp.client.verify.verification import judge
-from elastic_cp.model.exchange import Score
+from elastic_cp.model.exchange import Baseline, Score
 from tests.client.handmade import write_result
 from tests.client.test_verification import case
 
@@ -19,7 +19,7 @@ SIDE = 210
 @pytest.mark.parametrize("reported", [0.0, 0.5, 2.0, -1.0, math.inf, math.nan])
 def test_a_wrong_standard_error_is_caught(tmp_path, reported):
     summary = replace(case(tmp_path).summary, sampling="model", standard_error=1.0)
-    figures = Score(summary.loss, 1.0), summary.null_loss, summary.saturated_loss, summary.nnz
+    figures = Score(summary.loss, 1.0), Baseline(summary.null_loss, summary.saturated_loss), summary.nnz
     assert judge(summary, *figures).agrees
     (complaint,) = judge(replace(summary, standard_error=reported), *figures).disagreements
     assert "standard error" in complaint

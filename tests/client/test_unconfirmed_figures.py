@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from elastic_cp import Result, verify
 from elastic_cp.client.verify.verification import judge
-from elastic_cp.model.exchange import Score
+from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.scoring.recompute import SecondSum
 from tests.client.handmade import write_result
 from tests.client.test_verification import case
@@ -44,5 +44,5 @@ def test_a_wrong_figure_is_caught(tmp_path, loss, figure):
 def test_a_large_standard_error_excuses_nothing(tmp_path, sampling, other, is_confirmed):
     figures = {"loss": 50.0, "standard_error": 10.0, "null_loss": 100.0, "saturated_loss": 0.0, "fit": 0.5}
     summary = replace(case(tmp_path).summary, sampling=sampling, **figures)
-    complaints = judge(summary, Score(50.0, 100.0), 100.0, 0.0, None, other).disagreements
+    complaints = judge(summary, Score(50.0, 100.0), Baseline(100.0, 0.0), summary.nnz, other).disagreements
     assert ["too noisy" in each for each in complaints] == [True] * (not is_confirmed)

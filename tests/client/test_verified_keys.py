@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from elastic_cp.client.verify import keys
+from elastic_cp.tensor.verify import keys
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -22,7 +22,7 @@ def test_all_but_the_last_row_of_each_key_are_superseded(monkeypatch, seed):
     def source(first):
         a, b, number = map(pa.array, zip(*rows, strict=True))
         columns = [a.dictionary_encode(), b, number.cast(pa.string()) if first % 1000 else number]
-        digests = keys.digests([column[first : first + 500] for column in columns], "job")
+        digests = keys.digests([column[first : first + 500] for column in columns])
         return lambda: [(digests, np.arange(first, first + 500))]
 
     last = {row: position for position, row in enumerate(rows)}
@@ -32,7 +32,7 @@ def test_all_but_the_last_row_of_each_key_are_superseded(monkeypatch, seed):
     assert found.tolist() == sorted(set(range(4000)) - set(last.values()))
 
 
-def test_each_half_of_a_digest_tells_serial_numbers_apart_and_is_salted():
+def test_each_half_of_a_digest_tells_serial_numbers_apart():
     numbers = [pa.array(range(10**10, 10**10 + 300_000))]
-    halves = np.concatenate([keys.digests(numbers, salt).ravel() for salt in ("one", "other")])
+    halves = keys.digests(numbers).ravel()
     assert len(np.unique(halves)) == len(halves)

@@ -7,6 +7,7 @@ import pytest
 
 from elastic_cp.protocol.epochs.allocation import MOST_SMALL_JOBS_A_NODE
 from elastic_cp.tensor.source import InputOptions
+from tests.cli.on_nodes import margin_on_nodes
 from tests.faults.checker import neighbours
 from tests.faults.record import Record
 from tests.faults.scenario import scenario
@@ -151,7 +152,9 @@ def test_a_sum_beside_a_job_outlives_a_paused_leader(tmp_path):
         job = s.held_job()
         with s.bed.paused(s.bed.machine(s.node("coordinator")["machine"])):
             options = InputOptions(modes=MODES, value="value")
-            margin = s.clients.cluster.margin(list(s.clients.status(job)["inputs"]), options, MODES, ["hour"])
+            margin = margin_on_nodes(
+                s.clients.cluster, list(s.clients.status(job)["inputs"]), options, MODES, ["hour"]
+            )
         s.finish(job)
     tensor = make("counts", riders_for(1), week=0)
     wanted = np.bincount(tensor["coordinates"][:, MODES.index("hour")], tensor["values"])

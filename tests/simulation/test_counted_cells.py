@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp.protocol.load import cell_counts
+from elastic_cp.protocol.windows import scans
 from tests.simulation import inputs, users
 from tests.simulation.dataset_users import Taps
 from tests.simulation.feeds import Feed, feeds
@@ -63,5 +64,5 @@ def test_a_fault_in_any_step_changes_no_count(step, fault):
 
 
 def test_rows_with_too_many_cells_are_shuffled():
-    limits = [(cell_counts, "FEW_CELLS", 1), (cell_counts, "CELLS_A_ROW", 1)]
+    limits = [(scans, "FEW_CELLS", 1), (scans, "CELLS_A_ROW", 1)]
     assert not fitted(lambda world: world.when(request("Shuffle")), 1, limits).layout.grid.is_counted

@@ -3,14 +3,15 @@
 import asyncio
 from collections import Counter
 from datetime import date
+from functools import partial
 
 import pytest
 
-from elastic_cp.protocol.access.summing import sum_on_nodes
-from elastic_cp.protocol.access.windows import WindowReader, find_window
-from elastic_cp.protocol.windows.parts import span_of_index
+from elastic_cp.model.problem import Settings
+from elastic_cp.protocol.query.census import inspect_dataset
+from elastic_cp.protocol.query.scheduler import run_query
 from elastic_cp.tensor.source import InputOptions
-from tests.simulation import inputs
+from tests.simulation import inputs, users
 from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, play, request, spoil_files
 from tests.simulation.stored_datasets import NAME
@@ -28,7 +29,7 @@ def by_station(contents):
 
 
 async def summed(world):
-    margin = await sum_on_nodes(world.control, [f"dataset:{NAME}"], OPTIONS, inputs.MODES, ["station"])
+    margin = await users.margin_of(world, f"dataset:{NAME}", OPTIONS, ["station"])
     return Counter(dict(zip(margin.labels[0].to_list(), margin.sums.tolist(), strict=True)))
 
 
@@ -55,12 +56,14 @@ def test_a_sum_outlives_a_fault(fault):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-def test_a_client_reads_another_copy(fault):
-    async def story(world, _):
-        window = await find_window(world.control, NAME, OPTIONS)
-        struck, tiles = world.when(request("GetParts"), FAULTS[fault]), window.inputs.sources[0].tiles
-        data = await WindowReader(world.control, window.holders).parts(tiles, span := span_of_index(tiles))
-        assert bytes(data) == bytes(world.written[tiles.file.name][0].data[span.offset :]) and struck.done()
+def test_a_census_outlives_a_fault(fault):
+    async def story(world, taps):
+        struck, work = (
+            world.when(request("TakeCensus"), FAULTS[fault]),
+            partial(inspect_dataset, Settings(rank=2)),
+        )
+        found = await run_query(world.control, [f"dataset:{NAME}"], OPTIONS, work)
+        assert found.rows_read == len(taps.checker.versions[-1].rows) and struck.done()
 
     with_a_dataset(story, 1)
 

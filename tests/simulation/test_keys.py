@@ -114,14 +114,14 @@ def test_a_block_without_copies_is_built_again_from_the_feed(keyed, key):
     play(story, World(0, 4, one_host=True))
 
 
-@pytest.mark.parametrize("kind", ["ScatterKeys", "GetKeys", "GetSettled"])
+@pytest.mark.parametrize("kind", ["ScatterKeys", "GetRows", "SettleKeys"])
 def test_a_sum_begins_again_when_a_node_with_its_keys_is_lost(keyed, kind):
     async def story(world):
         await users.assembled(world)
         scatters = requests(world, "ScatterKeys")
         world.when(request(kind), lambda seen: restart(seen.place))
         await users.check_margin(world)
-        assert len({each.request.name for each in scatters}) > 1
+        assert len({each.request.wanted.name for each in scatters}) > 1
 
     keyed(APART)
     play(story, World(0, 4))

@@ -2,15 +2,17 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import numpy as np
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import export_files
-from elastic_cp.protocol.access.summing import sum_on_nodes
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.nodes.messages import Leave
+from elastic_cp.protocol.query.margins import sum_margin
+from elastic_cp.protocol.query.scheduler import run_query
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
@@ -71,12 +73,18 @@ async def give_notice(world, machine, grace_s=25.0):
     return await world.control.network.call(own[0].address, Leave(own, grace_s))
 
 
+async def margin_of(world, path, options, by):
+    return await run_query(
+        world.control, [path], options, partial(sum_margin, inputs.MODES, by, None, "poisson")
+    )
+
+
 async def check_margin(world):
     wanted = Counter()
     for _, station, fare, count in inputs.ROWS:
         wanted[station, fare] += count
     options = InputOptions(modes=inputs.MODES)
-    margin = await sum_on_nodes(world.control, [inputs.folder()], options, inputs.MODES, ["station", "fare"])
+    margin = await margin_of(world, inputs.folder(), options, ["station", "fare"])
     stations, fares = (labels.to_list() for labels in margin.labels)
     assert {(stations[s], fares[f]): margin.sums[s, f] for s, f in np.argwhere(margin.sums)} == wanted
 

@@ -28,8 +28,6 @@ with elastic_cp.Cluster.up("cluster", 2) as cluster:
 for name in ("poisson", "gaussian", "negative-binomial"):
     result = elastic_cp.Result(name)
     result.report()
-    for part in "ab":
-        elastic_cp.save_part(result, f"week-0/{{part}}.csv", f"{{name}}-{{part}}.part")
     cells = {{mode: result.labels(mode)[:2].to_pylist() for mode in result.modes}}
     with open(f"{{name}}.json", "w") as file:
         json.dump([cells, result.predict(cells).tolist()], file)
@@ -50,18 +48,12 @@ def stored(release, tmp_path_factory):
     return folder
 
 
-def test_results_and_parts_keep_every_figure(stored, tmp_path):
+def test_results_keep_every_figure(stored, tmp_path):
     for name in ("poisson", "gaussian", "negative-binomial"):
         result = elastic_cp.Result(stored / name)
         cells, predicted = json.loads((stored / f"{name}.json").read_text())
         assert np.allclose(result.predict(cells), predicted, rtol=1e-6, atol=0)
         assert elastic_cp.verify(result, stored / "week-0").agrees
-        old, other = (stored / f"{name}-{part}.part" for part in "ab")
-        new = tmp_path / f"{name}.part"
-        elastic_cp.save_part(result, stored / "week-0/b.csv", new)
-        for parts in ([old, other], [old, new]):
-            found = elastic_cp.verify_parts(result, parts)
-            assert found.agrees and found.loss == pytest.approx(result.loss, rel=1e-6)
 
     for name in ("poisson", "gaussian", "negative-binomial", "warm", "shared"):
         assert "Overview" in elastic_cp.Result(stored / name).report().read_text()

@@ -12,9 +12,8 @@ from elastic_cp.cli import parameters as p
 from elastic_cp.cli.arguments import Option
 from elastic_cp.cli.job_display import announce, showing_stalls, status_line
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
-from elastic_cp.client.input_names import dataset_in
 from elastic_cp.client.time_left import TimeLeft
-from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.errors import ElasticError
 
 _MOST_ANOMALIES = 30
 

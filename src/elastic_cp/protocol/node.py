@@ -8,10 +8,8 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeAlias, TypeVar
 
-from elastic_cp.protocol.access import keys
 from elastic_cp.protocol.access.departure import leave
 from elastic_cp.protocol.access.shard_renderer import Render, Renderer
-from elastic_cp.protocol.query.handlers import query_handlers
 from elastic_cp.protocol.assignment import messages as reassigning
 from elastic_cp.protocol.assignment import momentum, range_transfer
 from elastic_cp.protocol.changes import messages as changes
@@ -54,6 +52,7 @@ from elastic_cp.protocol.nodes.heartbeats import Heartbeat, Probe, Rouse, WhoLea
 from elastic_cp.protocol.nodes.messages import EnterSlow, GetSpeed, Leave
 from elastic_cp.protocol.nodes.speeds import enter_slow, tell_speed
 from elastic_cp.protocol.nodes.usage import GetUsage, tell_usage
+from elastic_cp.protocol.query.handlers import query_handlers
 from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage import messages as storage

@@ -13,7 +13,6 @@ import pyarrow as pa
 
 from elastic_cp.client.anomalies.days import Timeline, spread_over_hours
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, numbering_of
 from elastic_cp.client.results.strays import without_strays
 from elastic_cp.errors import InputError
@@ -29,6 +28,7 @@ from elastic_cp.tensor.days.calendar import (
     weekday_bounds,
 )
 from elastic_cp.tensor.factor_files import require_a_match
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputOptions
 

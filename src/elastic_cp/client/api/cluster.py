@@ -5,7 +5,7 @@ import functools
 import getpass
 import os
 import time
-from collections.abc import Awaitable, Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from datetime import date, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
@@ -63,7 +63,6 @@ from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input import manifests
 from elastic_cp.tensor.input.files import check_present, local_files
 from elastic_cp.tensor.input.zones import rules_for
-from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.source import InputFile, InputOptions
 from elastic_cp.tensor.sums.tables import Sums
 

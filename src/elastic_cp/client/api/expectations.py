@@ -19,7 +19,6 @@ from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.imputed_shares import Filling
-from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import (
     has_the_dates,
     hours_at,
@@ -41,6 +40,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, days_of, weekdays_of
 from elastic_cp.tensor.factor_files import require_a_match
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.tensor.margins import MOST_CELLS, Margin, check_size
 
 EXPECTED, OBSERVED = "expected", "observed"

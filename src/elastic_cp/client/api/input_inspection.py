@@ -38,7 +38,9 @@ def inspect(
         from elastic_cp.protocol.query.census import inspect_dataset
 
         with connected(cluster or cluster_of_dataset(data)) as own:
-            found = own.query([DATASET + name], input_options, partial(inspect_dataset, Settings(rank=rank, loss=loss)))
+            found = own.query(
+                [DATASET + name], input_options, partial(inspect_dataset, Settings(rank=rank, loss=loss))
+            )
     else:
         with (
             as_paths(given_cells(data) if values.get("absent") == "unknown" else data) as paths,

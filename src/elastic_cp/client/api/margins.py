@@ -81,7 +81,9 @@ def margin_of(
     return margin
 
 
-def sum_on(cluster: Cluster, paths: list[str], options: InputOptions, result: ResultFolder, asked: Question) -> Margin:
+def sum_on(
+    cluster: Cluster, paths: list[str], options: InputOptions, result: ResultFolder, asked: Question
+) -> Margin:
     from elastic_cp.protocol.query.margins import sum_margin
 
     options = replace(options, modes=options.modes or result.modes) if dataset_in(paths) else options

@@ -16,7 +16,6 @@ from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location, Options, checked, several
 from elastic_cp.client.results import label_tables
-from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import mode_of_days
 from elastic_cp.client.results.observed import weekdays_at
 from elastic_cp.client.results.people import mode_to_assign
@@ -24,6 +23,7 @@ from elastic_cp.client.results.summary import open_parts
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.tensor.source import InputOptions
 
 

@@ -12,10 +12,10 @@ from elastic_cp.client.results.component_series import Stage, caveats, followed
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes, side_by_side
 from elastic_cp.client.results.layout import is_report
-from elastic_cp.tensor.lookup import ABSENT
 from elastic_cp.client.results.staging_folder import check_file, write_whole
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
 from elastic_cp.errors import InputError, require_local
+from elastic_cp.tensor.lookup import ABSENT
 
 DRIFTED = "drifted"
 

@@ -8,10 +8,10 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.indices import counted_as
-from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
+from elastic_cp.client.input_names import cluster_of_dataset, dataset_in, paths_in
 from elastic_cp.client.options import Location
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.tables import as_paths, paths_in
+from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
 from elastic_cp.client.verify.local_input import OnStep, numbers_in_job
 from elastic_cp.client.verify.verification import Verification, reader_note, recompute
@@ -35,9 +35,9 @@ def verify(
 ) -> Verification:
     """`data` is what was fitted, in any form that `fit` takes.
 
-    The nodes of `cluster` read a dataset, and files unless this machine has them all. Here, entries take about
-    8 bytes each. If they need more than `memory_bytes`, by default a quarter of the machine's, the input is
-    read several times. The factors are held in memory besides.
+    The nodes of `cluster` read a dataset, and files unless this machine has them all. Here, entries take
+    about 8 bytes each. If they need more than `memory_bytes`, by default a quarter of the machine's, the
+    input is read several times. The factors are held in memory besides.
     """
     folder = result if isinstance(result, ResultFolder) else ResultFolder(result)
     summary, tell = folder.summary, on_step or (lambda step, done: None)
@@ -58,7 +58,9 @@ def verify(
             error.args = (f"{error}{reader_note(summary)}",)
             raise
     if summary.dataset and not found.agrees:
-        why = f"it is of dataset {summary.dataset.name}, whose adds, drops and erasures may have left rows out"
+        why = (
+            f"it is of dataset {summary.dataset.name}, whose adds, drops and erasures may have left rows out"
+        )
         return replace(found, disagreements=[*found.disagreements, why])
     return found
 
@@ -70,7 +72,9 @@ def _are_all_here(result: ResultFolder, paths: list[str]) -> bool:
         return False
 
 
-def _on_nodes(result: ResultFolder, paths: list[str], cluster: "Cluster | Location | None", tell: OnStep) -> Verification:
+def _on_nodes(
+    result: ResultFolder, paths: list[str], cluster: "Cluster | Location | None", tell: OnStep
+) -> Verification:
     from elastic_cp.client.api.cluster import connected
     from elastic_cp.client.verify.on_nodes import recompute_on_nodes
 
@@ -79,5 +83,10 @@ def _on_nodes(result: ResultFolder, paths: list[str], cluster: "Cluster | Locati
         options = replace(result.summary.dated_as_fitted(options), modes=options.modes or result.modes)
     errands: Errands = queue.SimpleQueue()
     with connected(cluster) as nodes:
-        work = partial(recompute_on_nodes, result, lambda *step: errands.put(partial(tell, *step)), is_local=nodes.config.is_local)
+        work = partial(
+            recompute_on_nodes,
+            result,
+            lambda *step: errands.put(partial(tell, *step)),
+            is_local=nodes.config.is_local,
+        )
         return nodes.query(paths, options, work, errands)

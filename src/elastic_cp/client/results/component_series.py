@@ -30,7 +30,6 @@ from elastic_cp.client.results.division import Divided, Patterns
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
-from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at
@@ -43,6 +42,7 @@ from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.search.likeness import paired
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 
 LEAST_COVERED = 0.95
 """Of a component's usual count. With less, its weight would show as a fall what was only not observed."""

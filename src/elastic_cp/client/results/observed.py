@@ -17,7 +17,6 @@ import pyarrow as pa
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.modes import has_the_dates, hours_at, mode_of_days
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
@@ -30,6 +29,7 @@ from elastic_cp.tensor.days.calendar import (
 )
 from elastic_cp.tensor.input.unknown.cell_weights import Folding
 from elastic_cp.tensor.labelling.shown import is_public_by_name
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.tensor.source import InputOptions
 
 WHOLE, UNOBSERVED = label_tables.WHOLE, 50

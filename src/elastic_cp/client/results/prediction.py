@@ -11,7 +11,6 @@ import pyarrow.compute as pc
 
 from elastic_cp import resources
 from elastic_cp.client.results.factor import PART_NUMBERS, Factor
-from elastic_cp.tensor.lookup import ABSENT, RowLookup
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.prediction.smoothed_model import blended, counted, smoothed_mix
@@ -30,6 +29,7 @@ from elastic_cp.tensor.input.columns.cells import BadCell
 from elastic_cp.tensor.input.columns.timestamps import local_seconds, time_labels
 from elastic_cp.tensor.input.formats.parquet_types import of_extension
 from elastic_cp.tensor.labelling.spellings import as_read, without_idle_zeros
+from elastic_cp.tensor.lookup import ABSENT, RowLookup
 from elastic_cp.tensor.source import InputOptions
 
 LARGE_BYTES = 1 << 28

@@ -9,9 +9,9 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.lookup import ABSENT, rows_among
 
 MOST_GROWTH = 4
 

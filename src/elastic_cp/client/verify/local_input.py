@@ -47,7 +47,10 @@ class Input:
         self._budget = memory_bytes or int(resources.memory_bytes() * _SHARE_OF_MEMORY)
         self._loss = loss_named(summary.loss_name, summary.epsilon)
         self._options = msgspec.convert(summary.options, ByArrow)
-        self._pieces, self._rows = pieces_of(in_the_jobs_order(summary, files)), sum(file.rows for file in files)
+        self._pieces, self._rows = (
+            pieces_of(in_the_jobs_order(summary, files)),
+            sum(file.rows for file in files),
+        )
         self.superseded: Array = np.empty(0, np.int64)
         try:
             schema = read_schemas(files, self._options, pool, fitted=result.modes, is_refit=True)
@@ -78,7 +81,9 @@ class Input:
         step = math.ceil(count / max(1, math.ceil(needed_bytes / self._budget)))
         for wanted in (range(start, min(start + step, count)) for start in range(0, count, step)):
             read: list[Packed] = []
-            for done, packed in enumerate(self._pool.map(functools.partial(self._packed, entries, wanted), pieces)):
+            for done, packed in enumerate(
+                self._pool.map(functools.partial(self._packed, entries, wanted), pieces)
+            ):
                 read += packed
                 tell("reading the input", (done + 1) / len(pieces))
             for bucket in self._pool.map(entries.adder(read, sums, is_binary=self._loss.binary), wanted):
@@ -134,5 +139,3 @@ def _as_fitted(mode: Mode, result: ResultFolder) -> Mode:
             if any(is_text(kind) or (kind == pa.uint64() and not mode.declared) for kind in kinds):
                 return replace(mode, kind="text")
     return mode
-
-

@@ -9,13 +9,11 @@ import itertools
 import math
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp import resources
 from elastic_cp.client.results.factor import Factor
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.verify.local_input import OnStep, as_fitted, in_the_jobs_order
@@ -23,7 +21,6 @@ from elastic_cp.client.verify.verification import Verification, concluded, recom
 from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.model.mask import Mask
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
 from elastic_cp.model.scoring.recompute import Recomputation
@@ -73,16 +70,22 @@ class _ByHashes:
         return Rows(self._labels.take(own := self.places[number]), self._matrix[own], own)
 
 
-async def recompute_on_nodes(result: ResultFolder, tell: OnStep, query: Query, *, is_local: bool) -> Verification:
+async def recompute_on_nodes(
+    result: ResultFolder, tell: OnStep, query: Query, *, is_local: bool
+) -> Verification:
     """The nodes of a cluster that `is_local` may see the result's files."""
     summary, note = result.summary, []
     if (own := summary.dataset) and query.window and own.name == (now := query.window.record).name:
-        note = [f"it is of version {own.version}, and {now.name} is now at {now.version}"] * (own.version != now.version)
+        note = [f"it is of version {own.version}, and {now.name} is now at {now.version}"] * (
+            own.version != now.version
+        )
     try:
         found = await _recompute(result, tell, query, is_local=is_local)
     except UnknownLabel as error:
         raise UnknownLabel("; ".join([str(error), *note])) from None
-    return found if found.agrees else msgspec.structs.replace(found, disagreements=[*found.disagreements, *note])
+    return (
+        found if found.agrees else msgspec.structs.replace(found, disagreements=[*found.disagreements, *note])
+    )
 
 
 async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_local: bool) -> Verification:
@@ -99,7 +102,9 @@ async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_loc
     model, count = await asyncio.to_thread(_model, result, schema.modes), exchange.range_count(query)
     reading = Reading(schema, query.options, summary.loss_name, query.sources[0].holding)
 
-    async def checked(step: str, long: LongFactor, null: Callable[[int], NullModel] | None = None) -> list[Checked]:
+    async def checked(
+        step: str, long: LongFactor, null: Callable[[int], NullModel] | None = None
+    ) -> list[Checked]:
         tell(step, 0.0)
         found = await Check(query, reading, model, long).run(partial(tell, step), null)
         result.check_unchanged()
@@ -108,10 +113,14 @@ async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_loc
     if groups := await asyncio.to_thread(_by_groups, result, model, count, is_shared=is_local):
         sums = [own.sums for own in await checked("recomputing", groups) if own.sums]
         whole = _added(_of_summed_rows(result, model, sums), sums, at, np.arange(len(sums))[:, None])
-        return await asyncio.to_thread(concluded, summary, whole, superseded, math.fsum(own.entropy for own in sums))
+        return await asyncio.to_thread(
+            concluded, summary, whole, superseded, math.fsum(own.entropy for own in sums)
+        )
 
     whole = await asyncio.to_thread(recomputation_of, result)
-    labels = await asyncio.to_thread(lambda: _labels(result.stored(result.modes[at]).labels(), schema.modes[at]))
+    labels = await asyncio.to_thread(
+        lambda: _labels(result.stored(result.modes[at]).labels(), schema.modes[at])
+    )
     long = await asyncio.to_thread(_ByHashes, labels, whole.factors[at], count)
     _added(whole, [own.sums for own in await checked("recomputing", long) if own.sums], at, long.places)
     if whole.nnz and whole.needs_entries_again:
@@ -128,7 +137,9 @@ async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_loc
 def _model(result: ResultFolder, modes: tuple[Mode, ...]) -> Model:
     summary, at = result.summary, result.summary.slice_mode
     factors = ((result.stored(name), mode) for name, mode in zip(result.modes, modes, strict=True))
-    others = [Rows(_labels(own.labels(), mode), own.matrix()) for own, mode in factors if mode is not modes[at]]
+    others = [
+        Rows(_labels(own.labels(), mode), own.matrix()) for own, mode in factors if mode is not modes[at]
+    ]
     loss = summary.loss_name, summary.epsilon, summary.only_given
     return Model(modes, at, others, summary.weights, *loss, mask_of(result), summary.layer_sizes, summary.nnz)
 
@@ -138,7 +149,12 @@ def _by_groups(result: ResultFolder, model: Model, count: int, *, is_shared: boo
     loss, at = loss_named(model.loss, model.epsilon), model.long_mode
     factor, mode = result.stored(result.modes[at]), model.modes[at]
     is_linear = loss.name == "poisson" and null_needs_only_margins(loss, result.shape, model.nnz)
-    if not is_linear or model.only_given or (model.mask and at in model.mask.modes) or 4 * factor.group_count < count:
+    if (
+        not is_linear
+        or model.only_given
+        or (model.mask and at in model.mask.modes)
+        or 4 * factor.group_count < count
+    ):
         return None
 
     def ends_of(_: int, labels: pa.Array) -> tuple[int, int]:
@@ -157,10 +173,14 @@ def _of_summed_rows(result: ResultFolder, model: Model, sums: Sequence[RangeSums
     factors.insert(model.long_mode, np.array([own.row for own in sums]))
     layout = [1] * len(factors), model.long_mode, [[len(rows)] for rows in factors]
     settings = msgspec.convert(summary.options, Settings)
-    return Recomputation(settings, factors, result.weights, *layout, summary.nnz, summary.epsilon, summary.sampling, model.mask)
+    return Recomputation(
+        settings, factors, result.weights, *layout, summary.nnz, summary.epsilon, summary.sampling, model.mask
+    )
 
 
-def _added(whole: Recomputation, sums: Sequence[RangeSums], long_mode: int, places: Iterable[Array]) -> Recomputation:
+def _added(
+    whole: Recomputation, sums: Sequence[RangeSums], long_mode: int, places: Iterable[Array]
+) -> Recomputation:
     """`places` has each range's rows of the long mode."""
     for own, rows in zip(sums, places, strict=True):
         margins = [(rows if at == long_mode else slice(None), each) for at, each in enumerate(own.margins)]

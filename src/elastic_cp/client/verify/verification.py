@@ -1,21 +1,19 @@
 """Recomputes a result's loss and fit from its exported factors and the input, in float64."""
 
 import math
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
+from elastic_cp import resources
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import Summary
-from elastic_cp import resources
 from elastic_cp.client.verify.local_input import Input, OnStep
-from elastic_cp.tensor.source import InputFile
 from elastic_cp.client.verify.weights import mask_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.recompute import Recomputation, SecondSum
-from elastic_cp.tensor.source import READER_EDITION
+from elastic_cp.tensor.source import READER_EDITION, InputFile
 
 TOLERANCE = 1e-6
 FIT_TOLERANCE = 1e-5
@@ -43,7 +41,9 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
     nnz: int
 
 
-def recompute(result: ResultFolder, files: list[InputFile], memory_bytes: int | None, tell: OnStep) -> Verification:
+def recompute(
+    result: ResultFolder, files: list[InputFile], memory_bytes: int | None, tell: OnStep
+) -> Verification:
     """On this machine."""
     with resources.thread_pool() as pool:
         source = Input(result, files, pool, memory_bytes)
@@ -53,7 +53,9 @@ def recompute(result: ResultFolder, files: list[InputFile], memory_bytes: int | 
     return concluded(result.summary, recomputation, len(source.superseded))
 
 
-def concluded(summary: Summary, sums: Recomputation, superseded: int | None, more_null_loss: float = 0.0) -> Verification:
+def concluded(
+    summary: Summary, sums: Recomputation, superseded: int | None, more_null_loss: float = 0.0
+) -> Verification:
     """Once all entries have been added."""
     if not sums.nnz:
         raise InputError("the input has no entries")
@@ -62,7 +64,9 @@ def concluded(summary: Summary, sums: Recomputation, superseded: int | None, mor
         # The job's own sample cannot show its error.
         other = sums.without_the_sample(pool.map) if score.variance > 0 else None
     baseline = Baseline(baseline.null + more_null_loss, baseline.saturated)
-    return judge(summary, score, baseline, sums.nnz, other, superseded, (sums.total, float(sums.margins[0].sum())))
+    return judge(
+        summary, score, baseline, sums.nnz, other, superseded, (sums.total, float(sums.margins[0].sum()))
+    )
 
 
 def recomputation_of(result: ResultFolder) -> Recomputation:
@@ -91,11 +95,11 @@ def judge(
     score: Score,
     baseline: Baseline,
     nnz: int,
-    other: SecondSum | None,
-    superseded: int | None,
-    totals: tuple[float, float],
+    other: SecondSum | None = None,
+    superseded: int | None = None,
+    totals: tuple[float, float] | None = None,
 ) -> Verification:
-    """Compares the reported figures with those recomputed. `totals` are of the values and their magnitudes."""
+    """Compares the reported figures with these. `totals` are of the values and of their magnitudes."""
     null, saturated = baseline.null, baseline.saturated
     loss, error = score.loss, math.sqrt(score.variance)
     redrawn = REDRAWN * error
@@ -110,7 +114,7 @@ def judge(
         "null loss": (summary.null_loss, null, TOLERANCE * null_size),
         "saturated loss": (summary.saturated_loss, saturated, TOLERANCE * (null_size + scale)),
     }
-    if summary.total is not None:
+    if totals and summary.total is not None:
         checks["total"] = (summary.total, totals[0], TOLERANCE * totals[1])
     fit = baseline.fit(loss)
     checks["fit"] = (

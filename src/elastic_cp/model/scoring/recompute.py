@@ -160,7 +160,12 @@ class Recomputation(EntrySums):
         return self._kept is not None
 
     def add_sums(
-        self, nnz: int, total: float, terms: Terms, margins: Sequence[tuple[Array | slice, Array]], anchors: Array
+        self,
+        nnz: int,
+        total: float,
+        terms: Terms,
+        margins: Sequence[tuple[Array | slice, Array]],
+        anchors: Array,
     ) -> None:
         """Adds cells that were summed elsewhere. Each margin is some distinct rows, and their sums."""
         self.nnz, self.total = self.nnz + nnz, self.total + total
@@ -275,7 +280,9 @@ class Recomputation(EntrySums):
 class NullSums:
     """What the null model costs at some cells, beyond absent ones. Several threads may add to it."""
 
-    def __init__(self, loss: Loss, shares: Sequence[Array], total: float, mask: Mask | None, only_given: bool) -> None:
+    def __init__(
+        self, loss: Loss, shares: Sequence[Array], total: float, mask: Mask | None, only_given: bool
+    ) -> None:
         self._loss, self._shares, self._total = loss, shares, total
         self._mask, self._only_given = mask, only_given
         self._terms: list[float] = []
@@ -291,7 +298,10 @@ class NullSums:
 
 
 def _nonzeros(indices: Sequence[Array], values: Array, keeps_zeros: bool) -> tuple[list[Array], Array]:
-    cells, x = [np.ascontiguousarray(rows, np.int64) for rows in indices], np.ascontiguousarray(values, np.float64)
+    cells, x = (
+        [np.ascontiguousarray(rows, np.int64) for rows in indices],
+        np.ascontiguousarray(values, np.float64),
+    )
     return (cells, x) if keeps_zeros or x.all() else ([rows[x != 0] for rows in cells], x[x != 0])
 
 

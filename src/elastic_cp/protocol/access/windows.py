@@ -1,9 +1,8 @@
 """How a client finds some days of a dataset, and reads its lists, without a job."""
 
 import asyncio
-import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -13,9 +12,9 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.file_download import INVENTORY_TIMEOUT_S
 from elastic_cp.protocol.core import label_files, stored_format
-from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile, awaiting_reopen
+from elastic_cp.protocol.core.datasets import DatasetRecord, awaiting_reopen
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.ports import Member, Unreachable
+from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import first, now
@@ -23,12 +22,9 @@ from elastic_cp.protocol.jobs.messages import WhyUnready
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Get
-from elastic_cp.protocol.windows.parts import Cancelled, GetParts
 from elastic_cp.protocol.windows.versions import existing, readable, tile_files, window_of
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.stored.file_format import Span
-from elastic_cp.tensor.stored.file_reader import NO_ROWS
 
 T = TypeVar("T")
 

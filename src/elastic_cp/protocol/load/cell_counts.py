@@ -11,26 +11,24 @@ from msgspec.structs import replace
 
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.core.ports import Epoch, Refused, Request
-from elastic_cp.protocol.core.tasks import both, every, few_at_a_time
+from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.core.timeline import note_size
 from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
-from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, PORTION_ROWS, LocatedTiles, Parts
+from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
 from elastic_cp.protocol.windows.scans import Scanner
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.cell_builder import opened_from
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.layout.grid import Grid
-from elastic_cp.tensor.layout.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.cell_counter import CellCounter
-from elastic_cp.tensor.stored.file_reader import Portion, steps
-from elastic_cp.tensor.stored.window import Question, Window
+from elastic_cp.tensor.stored.window import Question
 from elastic_cp.tensor.sums.cells import CellCounts, total
 
 BRANCHES = 8
+
 
 class CountCells(Request[int | None], frozen=True):
     """Answered with the rows that were kept, or with None where they have too many cells."""
@@ -76,7 +74,9 @@ class CellTables:
         session = self._session
         note_size(session.opened.party, request.rows)
         question = await received(session, request.question, Question)
-        scanner = Scanner(self._parts, session.threads, session.pool, question, partial(setattr, session, "share_done"))
+        scanner = Scanner(
+            self._parts, session.threads, session.pool, question, partial(setattr, session, "share_done")
+        )
         memory = min(session.pool.budget, session.host.me.memory_bytes) if request.is_bound else None
         if (counts := await scanner.count(request.files, question.schema.modes, memory)) is None:
             return None

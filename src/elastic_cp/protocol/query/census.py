@@ -42,13 +42,18 @@ async def inspect_dataset(settings: Settings, query: Query) -> Inspection:
     inputs, holding = query.window.inputs, query.sources[0].holding
     assert holding
     assert inputs.dataset
-    question, share = Question(holding, inputs.schema, query.options, settings.loss), min(1.0, ROWS_READ / query.rows)
+    question, share = (
+        Question(holding, inputs.schema, query.options, settings.loss),
+        min(1.0, ROWS_READ / query.rows),
+    )
     while True:
         _, end = prefixes_of(range(int(share * ALL_HASHES.stop)))
         sources = [own for own in query.sources if own.tiles and own.tiles.low < end]
         request = TakeCensus(query.shares_of(sources or query.sources), question, share, share * query.rows)
         (census := request.census()).absorb_counts(await query.call(request.shares[0].address, request))
-        if share == 1 or (census.rows >= ROWS_READ / 4 and dataset_inspection.has_all_due(census, query.options)):
+        if share == 1 or (
+            census.rows >= ROWS_READ / 4 and dataset_inspection.has_all_due(census, query.options)
+        ):
             break
         share = min(1.0, 8 * share)
     size = sum(own.file.size for own in query.sources)

@@ -90,7 +90,9 @@ class HeldRows:
             raise Refused("missing", "a node no longer has the rows that it read")
         parts = []
         for columns, ranges in held:
-            if (first := ranges.searchsorted(request.range)) < (end := ranges.searchsorted(request.range, "right")):
+            if (first := ranges.searchsorted(request.range)) < (
+                end := ranges.searchsorted(request.range, "right")
+            ):
                 labels = [own.slice(int(first), int(end)) for own in columns.labels]
                 parts.append(Columns(labels, columns.values[first:end]))
         return [Columns.joined(parts)] if parts else []
@@ -126,7 +128,9 @@ def rounds(query: Query, ranges: int) -> list[Round]:
     room, needed = {node.address: SHARE_OF_MEMORY * node.memory_bytes for node in query.alive}, 1.0
     for share in query.shares:
         rows = sum(own.source.file.rows / own.source.file.pieces for own in share.pieces)
-        needed = max(needed, ROW_BYTES * (rows + sum(own.tiles.rows for own in share.tiles)) / room[share.address])
+        needed = max(
+            needed, ROW_BYTES * (rows + sum(own.tiles.rows for own in share.tiles)) / room[share.address]
+        )
     step, readers = math.ceil(ranges / math.ceil(needed)), tuple(share.address for share in query.shares)
     return [Round(secrets.token_hex(8), at, min(at + step, ranges), readers) for at in range(0, ranges, step)]
 

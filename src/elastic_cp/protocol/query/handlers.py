@@ -1,6 +1,6 @@
 """The requests of queries that a node answers."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
@@ -12,7 +12,9 @@ from elastic_cp.protocol.query.shares import QueryNode
 from elastic_cp.protocol.windows.parts import Parts
 
 
-def query_handlers(host: Host, peers: Peers, reader: Reader, parts: Parts) -> dict[type, Callable[[Any], Awaitable[Any]]]:
+def query_handlers(
+    host: Host, peers: Peers, reader: Reader, parts: Parts
+) -> dict[type, Callable[[Any], Coroutine[Any, Any, Any]]]:
     node = QueryNode(host, peers, reader, parts, exchange.HeldRows())
     return {
         exchange.HoldRows: node.held.hold,

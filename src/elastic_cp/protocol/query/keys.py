@@ -46,12 +46,16 @@ async def settle(query: Query, schema: Schema, loss: str, *, by_arrow: bool = Fa
 
     for wanted in exchange.rounds(query, ranges):
         async with exchange.holding(query, wanted):
-            requests = (ScatterKeys(own, schema, query.options, loss, by_arrow, ranges, wanted) for own in query.shares)
+            requests = (
+                ScatterKeys(own, schema, query.options, loss, by_arrow, ranges, wanted)
+                for own in query.shares
+            )
             await every(query.call(own.share.address, own) for own in requests)
             await every(settle_on(wanted, at) for at in range(count))
     whole = Superseded.union(found)
     query.shares = tuple(
-        msgspec.structs.replace(own, superseded=whole.of_pieces(order.number for order in own.pieces)) for own in query.shares
+        msgspec.structs.replace(own, superseded=whole.of_pieces(order.number for order in own.pieces))
+        for own in query.shares
     )
     return len(whole.positions)
 
@@ -64,13 +68,18 @@ async def scatter_keys(node: QueryNode, request: ScatterKeys) -> None:
     def sorted_keys(rows: Iterator[Placed]) -> list[Sorted]:
         found = []
         for placed in rows:
-            digests, positions = keys.of_batch(placed.batch, Superseded.of(placed.piece, placed.rows()).positions)
+            digests, positions = keys.of_batch(
+                placed.batch, Superseded.of(placed.piece, placed.rows()).positions
+            )
             columns = Columns([Labels(own.view(np.int64)) for own in digests.T.copy()], positions)
             found.append(Sorted.of(columns, digests[:, 1] % np.uint64(request.ranges), request.wanted))
         return found
 
     options = read_by_arrow(request.options) if request.by_arrow else request.options
-    node.held.put(request.wanted.name, await node.read(request.share, request.schema, options, request.loss, sorted_keys))
+    node.held.put(
+        request.wanted.name,
+        await node.read(request.share, request.schema, options, request.loss, sorted_keys),
+    )
 
 
 async def settle_keys(node: QueryNode, request: SettleKeys) -> Superseded:

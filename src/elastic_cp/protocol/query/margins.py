@@ -1,27 +1,22 @@
 """The query for a margin: the input's sums over all but a few modes, as `anomalies` compares them."""
 
 from collections.abc import Iterator, Sequence
-from functools import partial
 
 import msgspec
-from msgspec.structs import replace
 
-from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.listing import manifests
 from elastic_cp.protocol.listing.inputs import refuse_twins
 from elastic_cp.protocol.listing.messages import HashInput
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.query import keys
-from elastic_cp.protocol.query.scheduler import Query, run_query
+from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.shares import QueryNode, Share
 from elastic_cp.tensor import margins
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.repeats import verdict
 from elastic_cp.tensor.repeats.counts import CellSample, share_of
-from elastic_cp.tensor.repeats.superseded import NONE, Superseded
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.source import InputOptions, Schema, Seen
 from elastic_cp.tensor.stored.cell_counter import columns_of_cells
@@ -52,20 +47,31 @@ class SumBy(Request[Summed], frozen=True):
     sampled_share: float = 0.0
 
     def add(self, replies: Sequence[Summed]) -> Summed:
-        counts, sample = [own.counts for own in replies if own.counts], CellSample.union(own.sample for own in replies)
-        return Summed(Margin.total([own.margin for own in replies]), sample, cells.total(counts) if counts else None)
+        counts, sample = (
+            [own.counts for own in replies if own.counts],
+            CellSample.union(own.sample for own in replies),
+        )
+        return Summed(
+            Margin.total([own.margin for own in replies]), sample, cells.total(counts) if counts else None
+        )
 
     @property
     def counted(self) -> Schema:
         """With only the modes that the margin is made from. The others can only leave rows out."""
-        names = {mode.name for mode in self.schema.modes[: len(self.clock.modes) if self.clock else self.modes]}
+        names = {
+            mode.name for mode in self.schema.modes[: len(self.clock.modes) if self.clock else self.modes]
+        }
         own = [mode for mode in self.schema.modes if mode.name in names or mode == self.schema.dated_mode]
         return self.schema.led_by(own, only=True)
 
 
-async def sum_margin(modes: Sequence[str], by: Sequence[str], clock: Clock | None, loss: str, query: Query) -> Margin:
+async def sum_margin(
+    modes: Sequence[str], by: Sequence[str], clock: Clock | None, loss: str, query: Query
+) -> Margin:
     """`modes` are all of the result's, whose options the query has."""
-    return await (_of_dataset(by, clock, loss, query) if query.window else _of_files(modes, by, clock, loss, query))
+    return await (
+        _of_dataset(by, clock, loss, query) if query.window else _of_files(modes, by, clock, loss, query)
+    )
 
 
 async def _of_dataset(by: Sequence[str], clock: Clock | None, loss: str, query: Query) -> Margin:
@@ -94,7 +100,12 @@ async def _of_files(
     sources, options, call = query.sources, query.options, query.call
     readers = {order.source.name: share.address for share in query.shares for order in share.pieces}
     await manifests.check(
-        query.patterns, sources, query.manifests, options, query.able, lambda node, own: call(node.address, own)
+        query.patterns,
+        sources,
+        query.manifests,
+        options,
+        query.able,
+        lambda node, own: call(node.address, own),
     )
     if not (options.key or options.allow_overlap):
         await refuse_twins(sources, lambda own: call(readers[own.name], HashInput(own)))
@@ -118,7 +129,10 @@ async def sum_by(node: QueryNode, request: SumBy) -> Summed:
 
 
 async def _sum_tiles(node: QueryNode, request: SumBy, holding: Holding) -> Summed:
-    question, tiles = Question(holding, request.schema, request.options, request.loss), request.shares[0].tiles
+    question, tiles = (
+        Question(holding, request.schema, request.options, request.loss),
+        request.shares[0].tiles,
+    )
     margin, counts = Margin.empty(request.modes, request.clock, request.options), None
     scanner, modes = node.scanner(question), request.counted.modes
     if columns_of_cells(question, modes) and (question.schema.dated_mode or not question.other_times):

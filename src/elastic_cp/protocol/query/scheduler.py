@@ -81,7 +81,9 @@ class Query:
         assert source.tiles
         inventory, listed = self.window.inventory, source.tiles.cancelled
         file = inventory.source(source.tiles.file.name, source.tiles.file.stored)
-        return LocatedTiles(source.tiles, file, listed and inventory.source(listed.name, listed.stored))
+        return LocatedTiles(
+            source.tiles, file, inventory.source(listed.name, listed.stored) if listed else None
+        )
 
     @cached_property
     def shares(self) -> tuple[Share, ...]:
@@ -111,10 +113,14 @@ class Query:
 
         async def describe(share: Share) -> list[tuple[Source, Schema | None]]:
             sources = tuple(order.source for order in share.pieces if order.piece == 0)
-            return list(zip(sources, await self.call(share.address, Describe(sources, self.options)), strict=True))
+            return list(
+                zip(sources, await self.call(share.address, Describe(sources, self.options)), strict=True)
+            )
 
         described = itertools.chain(*await every(map(describe, self.shares)))
-        found = sorted(((source.file, own) for source, own in described if own), key=lambda pair: pair[0].path)
+        found = sorted(
+            ((source.file, own) for source, own in described if own), key=lambda pair: pair[0].path
+        )
         return merge_schemas(found, self.options, modes, is_refit=is_refit)
 
 

@@ -51,7 +51,12 @@ class QueryNode:
         return Scanner(self.parts, self.host.threads, Pool(), question)
 
     async def read(
-        self, share: Share, schema: Schema, options: InputOptions, loss: str, use: Callable[[Iterator[Placed]], T]
+        self,
+        share: Share,
+        schema: Schema,
+        options: InputOptions,
+        loss: str,
+        use: Callable[[Iterator[Placed]], T],
     ) -> T:
         """`use` is called in a thread, with all rows of the share's pieces."""
         return await self.reader.watched(
@@ -66,7 +71,7 @@ class QueryNode:
             raise Refused("missing", str(error)) from None
 
     async def added_up(self, request: Request[T], shares: Sequence[Share], own: Awaitable[T]) -> T:
-        """The answer to a request with these `shares`. The first is this node's, and it passes the rest on."""
+        """The answer to a request with these `shares`. The first is this node's, and the rest go on."""
         groups = filter(None, (shares[1 + branch :: BRANCHES] for branch in range(BRANCHES)))
         passed: list[Any] = [msgspec.structs.replace(request, shares=group) for group in groups]
         answers = await every([own, *(self.call(each.shares[0].address, each) for each in passed)])

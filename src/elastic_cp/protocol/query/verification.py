@@ -104,7 +104,9 @@ class Check:
     model: Model
     long: LongFactor
 
-    async def run(self, on_done: Callable[[float], None], null: Callable[[int], NullModel] | None = None) -> list[Checked]:
+    async def run(
+        self, on_done: Callable[[float], None], null: Callable[[int], NullModel] | None = None
+    ) -> list[Checked]:
         """For each range. Raises UnknownLabel."""
         query, count, found = self.query, len(self.long.firsts), dict[int, Checked]()
         room, holding = asyncio.Semaphore(SENT_AT_ONCE), self.reading.holding
@@ -113,11 +115,16 @@ class Check:
             for number in numbers:
                 hashes = self._hashes(number)
                 tiles = () if wanted else tuple(map(query.located, self._sources(hashes)))
-                ends, rows = (hashes[0], hashes[-1]), query.rows * (hashes.stop - hashes.start) // ALL_HASHES.stop
+                ends, rows = (
+                    (hashes[0], hashes[-1]),
+                    query.rows * (hashes.stop - hashes.start) // ALL_HASHES.stop,
+                )
                 rest = null and null(number), self.reading, number, ends, rows, tiles, wanted
                 groups = self.long.groups(number)
-                own = await query.call(address, CheckRange(self.model, groups, *rest)) if groups else Checked()
-                if own.sums is own.null_loss is own.unknown_label is None:
+                own = (
+                    await query.call(address, CheckRange(self.model, groups, *rest)) if groups else Checked()
+                )
+                if own == Checked():
                     async with room:
                         long = await asyncio.to_thread(self.long.rows, number)
                         own = await query.call(address, CheckRange(self.model, long, *rest))
@@ -130,13 +137,15 @@ class Check:
         if holding and long == holding.schema.modes[holding.long_mode].source.lower():
             await every(check(address, own, None) for address, own in self._by_holder().items())
             return [found[number] for number in range(count)]
-        nodes, firsts = [node.address for node in query.lent or query.alive], np.array(self.long.firsts, np.uint64)
+        nodes, firsts = (
+            [node.address for node in query.lent or query.alive],
+            np.array(self.long.firsts, np.uint64),
+        )
         for wanted in exchange.rounds(query, count):
             async with exchange.holding(query, wanted):
                 how = self.model.long_mode, firsts, wanted
                 await every(
-                    query.call(own.address, ScatterRows(own, self.reading, *how))
-                    for own in query.shares
+                    query.call(own.address, ScatterRows(own, self.reading, *how)) for own in query.shares
                 )
                 numbers = range(wanted.first, wanted.end)
                 await every(check(own, numbers[at :: len(nodes)], wanted) for at, own in enumerate(nodes))
@@ -147,7 +156,9 @@ class Check:
 
     def _sources(self, hashes: range) -> list[Source]:
         low, high = prefixes_of(hashes)
-        return [own for own in self.query.sources if own.tiles and own.tiles.low < high and low < own.tiles.high]
+        return [
+            own for own in self.query.sources if own.tiles and own.tiles.low < high and low < own.tiles.high
+        ]
 
     def _by_holder(self) -> dict[str, list[int]]:
         """Every node gets as many ranges, and those of which it has most."""
@@ -171,16 +182,28 @@ async def scatter_rows(node: QueryNode, request: ScatterRows) -> None:
     def add(batch: Batch) -> None:
         if len(batch.values):
             columns = Columns([Labels.from_arrow(decoded(own)) for own in batch.labels], batch.values)
-            found.append(Sorted.of(columns, range_of(columns.labels[request.long_mode], request.firsts), request.wanted))
+            found.append(
+                Sorted.of(
+                    columns, range_of(columns.labels[request.long_mode], request.firsts), request.wanted
+                )
+            )
 
     def add_all(rows: Iterator[Placed]) -> None:
         for own in rows:
-            add(without(own.batch, Superseded.of(own.piece, own.rows()).positions, request.share.superseded.positions))
+            add(
+                without(
+                    own.batch,
+                    Superseded.of(own.piece, own.rows()).positions,
+                    request.share.superseded.positions,
+                )
+            )
 
     if reading.holding:
         await node.scanner(reading.question()).read(request.share.tiles, lambda rows: add(rows.batch()))
     else:
-        await node.read(request.share, reading.schema, keys.read_by_arrow(reading.options), reading.loss, add_all)
+        await node.read(
+            request.share, reading.schema, keys.read_by_arrow(reading.options), reading.loss, add_all
+        )
     node.held.put(request.wanted.name, found)
 
 
@@ -209,7 +232,10 @@ async def check_range(node: QueryNode, request: CheckRange) -> Checked:
             parts = await exchange.fetched(node, request.wanted, request.range)
             await compute(lambda: add(parts))
         else:
-            scanner, hashes = node.scanner(request.reading.question()), range(request.hashes[0], request.hashes[1] + 1)
+            scanner, hashes = (
+                node.scanner(request.reading.question()),
+                range(request.hashes[0], request.hashes[1] + 1),
+            )
             await scanner.read(request.tiles, lambda rows: summer.add(rows.batch(), place), hashes)
     except UnknownLabel as error:
         return Checked(unknown_label=str(error))

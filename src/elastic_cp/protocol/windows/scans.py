@@ -71,13 +71,21 @@ class Scanner:
         add: Callable[[int, Iterator[Cut]], None],
     ) -> None:
         """Each portion is read while the one before it is added."""
-        (low, high), most_rows, due = prefixes_of(hashes), min(PORTION_ROWS, portion_rows(self.pool.budget)), []
+        (low, high), most_rows, due = (
+            prefixes_of(hashes),
+            min(PORTION_ROWS, portion_rows(self.pool.budget)),
+            [],
+        )
         for file, own in enumerate(each.tiles for each in located):
             if (first := max(low, own.low)) < (end := min(high, own.high)):
-                due += [(file, step) for step in steps(first, end, rows_between([own], first, end), most_rows)]
+                due += [
+                    (file, step) for step in steps(first, end, rows_between([own], first, end), most_rows)
+                ]
 
         async def read(at: int) -> list[Portion]:
-            wanted = [(located[file], files[file], self.question.read_columns) for file, _ in due[at : at + 1]]
+            wanted = [
+                (located[file], files[file], self.question.read_columns) for file, _ in due[at : at + 1]
+            ]
             return await self.parts.portions(wanted, *due[at][1], self.pool) if wanted else []
 
         portions = await read(0)

@@ -43,7 +43,7 @@ from elastic_cp.tensor.layout.survey import (
 )
 from elastic_cp.tensor.local_input import LocalInput
 from elastic_cp.tensor.repeats.counts import CellSample
-from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import NOTHING_SEEN, Batch, InputFile, InputOptions, Mode, Schema, Seen
 
 ROWS_READ = 100_000_000
 """A larger input is sampled, by whole pieces. Only the columns of its long modes are read to the end."""
@@ -282,8 +282,13 @@ class Census:
         self._value_range = min(self._value_range[0], low), max(self._value_range[1], high)
 
     def counts(self) -> CensusCounts:
-        surveys, hours = [merge_surveys(self._surveys)] if self._surveys else [], (self.hours, self._hours_met)
-        return CensusCounts(self.rows, self._dropped, self._counts, self._times, surveys, self.seen, *hours, self._value_range)
+        surveys, hours = (
+            [merge_surveys(self._surveys)] if self._surveys else [],
+            (self.hours, self._hours_met),
+        )
+        return CensusCounts(
+            self.rows, self._dropped, self._counts, self._times, surveys, self.seen, *hours, self._value_range
+        )
 
     def absorb_counts(self, other: CensusCounts) -> None:
         for own, its in zip(self._counts, other.labels, strict=True):

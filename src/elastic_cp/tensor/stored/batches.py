@@ -35,10 +35,16 @@ def prefixes_of(hashes: range) -> tuple[int, int]:
     return hashes.start // HASHES, -(-hashes.stop // HASHES)
 
 
-def batches(read: Callable[[Span], Array], end: Span, cancelled: Array, question: Question, piece: int) -> Iterator[Batch]:
+def batches(
+    read: Callable[[Span], Array], end: Span, cancelled: Array, question: Question, piece: int
+) -> Iterator[Batch]:
     """`read` gives bytes of the file that match a span, and `end` is the span of its index."""
     index, columns = Index.decode(read(end)), question.read_columns
-    if not (tiles := range(*np.searchsorted(index.first_rows[:-1], (piece * PIECE_ROWS, (piece + 1) * PIECE_ROWS)))):
+    if not (
+        tiles := range(
+            *np.searchsorted(index.first_rows[:-1], (piece * PIECE_ROWS, (piece + 1) * PIECE_ROWS))
+        )
+    ):
         return
     listed = (at for at in columns if index.columns[at].coding != Coding.PLAIN)
     lists = {at: unpacked_heads(read(index.span_of_list(at)), index.columns[at]).labels for at in listed}

@@ -40,7 +40,9 @@ def of_batch(batch: Batch, positions: Array) -> tuple[Array, Array]:
 
 def without(batch: Batch, positions: Array, superseded: Array) -> Batch:
     """Its labels and values, but for the rows at the `superseded` positions, which rise."""
-    if not (len(superseded) and len(kept := positions if batch.kept_at is None else positions[batch.kept_at])):
+    if not (
+        len(superseded) and len(kept := positions if batch.kept_at is None else positions[batch.kept_at])
+    ):
         return batch
     near = superseded[slice(*np.searchsorted(superseded, [kept[0], kept[-1] + 1]))]
     rows = np.flatnonzero(~np.isin(kept, near))

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp.model.block import Array
@@ -96,7 +95,9 @@ class RangeSummer:
         model, long, at = self._model, self._long, self._model.long_mode
         places = [np.arange(len(own.labels)) if own.places is None else own.places for own in self._factors]
         anchors, factors = Anchors(model.layer_sizes, model.nnz, places), [own.rows for own in self._factors]
-        self._add_to(sums := EntrySums(self._loss, factors, model.weights, anchors, self._mask, model.only_given))
+        self._add_to(
+            sums := EntrySums(self._loss, factors, model.weights, anchors, self._mask, model.only_given)
+        )
         margins, entropy = sums.margins, 0.0
         if long.places is None:
             own, margins[at] = margins[at][margins[at] > 0], margins[at].sum(keepdims=True)
@@ -106,7 +107,9 @@ class RangeSummer:
 
     def null_loss(self, null: NullModel) -> float:
         """What the null model costs at the range's entries, beyond absent cells."""
-        self._add_to(sums := NullSums(self._loss, null.shares, null.total, self._mask, self._model.only_given))
+        self._add_to(
+            sums := NullSums(self._loss, null.shares, null.total, self._mask, self._model.only_given)
+        )
         return sums.total()
 
     def _add_to(self, sums: EntrySums | NullSums) -> None:

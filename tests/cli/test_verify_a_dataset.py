@@ -1,0 +1,45 @@
+"""`verify` of a dataset, whose ranges the nodes read where they lie."""
+
+import pytest
+
+from elastic_cp import ElasticError, inspect, verify
+from elastic_cp import fit as fitted
+from elastic_cp.client.results.factor import Factor
+from elastic_cp.client.verify import on_nodes
+from elastic_cp.model.scoring import baseline
+from tests.cli.test_worker_processes import MODES, week  # noqa: F401
+
+
+def test_a_dataset_is_verified_by_ranges_as_its_files_are_as_a_whole(
+    cluster,
+    week,  # noqa: F811
+    monkeypatch,
+):
+    (dataset := cluster.dataset("by-ranges")).add(
+        week, modes=["card", "station", "time", "fare"], no_key=True
+    )
+    station = inspect(dataset, cluster=cluster, modes=MODES, public="station").modes[1].busiest[0]
+    dark = {"station": [station], "start": ["2025-03-04 06:00"], "end": ["2025-03-04 12:00"]}
+    result = fitted(dataset, 2, cluster=cluster, modes=MODES, grid=(2, 1, 1, 1), unknown=dark)
+    monkeypatch.setattr(baseline, "ALWAYS_VISITED_ENTRIES", 0)
+    whole = verify(result, week)
+    monkeypatch.delattr(on_nodes, "_ByHashes")
+    steps = []
+    own = verify(result, dataset, cluster=cluster, on_step=lambda *step: steps.append(step))
+    done = [done for name, done in steps if name == "recomputing"]
+    assert len(done) >= 3 and done == sorted(done) and (done[0], done[-1]) == (0, 1)
+    with monkeypatch.context() as patch:  # As if the nodes could not see the result.
+        patch.setattr(Factor, "place_of", lambda *_: ("/nowhere", 0))
+        assert verify(result, dataset, cluster=cluster) == own
+    assert (own.agrees, own.nnz) == (True, whole.nnz)
+    assert (own.loss, own.null_loss, own.fit) == pytest.approx(
+        (whole.loss, whole.null_loss, whole.fit), rel=1e-9
+    )
+
+    dataset.erase({"card": result.labels("card")[:1].to_pylist()})
+    assert "number of nonzeros" in " ".join(verify(result, dataset, cluster=cluster).disagreements)
+    fare = result.labels("fare")[:1].to_pylist()
+    dataset.add({"card": ["stranger"], "station": [station], "time": ["2025-03-05 08:00:00"], "fare": fare})
+    with pytest.raises(ElasticError, match="has the card 'stranger'"):
+        verify(result, dataset, cluster=cluster)
+    dataset.delete()
