@@ -39,7 +39,7 @@ def test_a_dataset_is_verified_by_ranges_as_its_files_are_as_a_whole(
     dataset.erase({"card": result.labels("card")[:1].to_pylist()})
     assert "number of nonzeros" in " ".join(verify(result, dataset, cluster=cluster).disagreements)
     fare = result.labels("fare")[:1].to_pylist()
-    dataset.add({"card": ["stranger"], "station": [station], "time": ["2025-03-05 08:00:00"], "fare": fare})
+    dataset.add({"card": ["stranger"], "station": [station], "time": ["2025-03-05 14:00:00"], "fare": fare})
     with pytest.raises(ElasticError, match="has the card 'stranger'"):
         verify(result, dataset, cluster=cluster)
     dataset.delete()

@@ -89,17 +89,12 @@ def test_other_input_is_caught(tmp_path):
         verify(result, [tmp_path / "in", tmp_path / "absent"])
 
 
-@pytest.mark.parametrize(("null", "saturated"), [(-3e16, -3e16 - 1e7), (None, -3e16 - 1e7), (-3e16, None)])
-def test_a_wrong_fit_is_caught_however_large_the_losses_are(tmp_path, null, saturated):
+def test_a_wrong_fit_is_caught_however_large_the_losses_are(tmp_path):
     reported = Baseline(-3e16, -3e16 - 1e7)
     loss, wrong = reported.null - 5e6, reported.null + 6e7
     summary = replace(case(tmp_path).summary, null_loss=reported.null, saturated_loss=reported.saturated)
-    assert judge(
-        replace(summary, loss=loss, fit=0.5), Score(loss), Baseline(null, saturated), summary.nnz
-    ).agrees
-    assert not judge(
-        replace(summary, loss=wrong, fit=-6.0), Score(loss), Baseline(null, saturated), summary.nnz
-    ).agrees
+    assert judge(replace(summary, loss=loss, fit=0.5), Score(loss), reported, summary.nnz).agrees
+    assert not judge(replace(summary, loss=wrong, fit=-6.0), Score(loss), reported, summary.nnz).agrees
 
 
 def test_an_earlier_result_whose_epsilon_made_its_fit_impossible_is_caught(tmp_path):

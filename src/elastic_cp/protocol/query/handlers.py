@@ -8,6 +8,7 @@ from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.query import census, exchange, keys, margins, verification
+from elastic_cp.protocol.query.held_rows import GetRows, HeldRows, HoldRows
 from elastic_cp.protocol.query.shares import QueryNode
 from elastic_cp.protocol.windows.parts import Parts
 
@@ -15,10 +16,10 @@ from elastic_cp.protocol.windows.parts import Parts
 def query_handlers(
     host: Host, peers: Peers, reader: Reader, parts: Parts
 ) -> dict[type, Callable[[Any], Coroutine[Any, Any, Any]]]:
-    node = QueryNode(host, peers, reader, parts, exchange.HeldRows())
+    node = QueryNode(host, peers, reader, parts, HeldRows())
     return {
-        exchange.HoldRows: node.held.hold,
-        exchange.GetRows: partial(exchange.get_rows, node),
+        HoldRows: node.held.hold,
+        GetRows: partial(exchange.get_rows, node),
         keys.ScatterKeys: partial(keys.scatter_keys, node),
         keys.SettleKeys: partial(keys.settle_keys, node),
         margins.SumBy: partial(margins.sum_by, node),

@@ -8,7 +8,7 @@ import numpy as np
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.query import exchange
-from elastic_cp.protocol.query.exchange import Columns, Round, Sorted
+from elastic_cp.protocol.query.held_rows import Columns, Round, Sorted
 from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.shares import QueryNode, Share
 from elastic_cp.tensor.labelling.labels import Labels

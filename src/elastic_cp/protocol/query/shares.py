@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Refused, Request, Unreachable
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.load.messages import ReadOrder
+from elastic_cp.protocol.query.held_rows import HeldRows
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
 from elastic_cp.protocol.windows.scans import Scanner
 from elastic_cp.tensor.repeats.superseded import NONE, Superseded
@@ -20,7 +21,6 @@ from elastic_cp.tensor.stored.window import Question
 
 if TYPE_CHECKING:
     from elastic_cp.protocol.load.reader import Reader
-    from elastic_cp.protocol.query.exchange import HeldRows
 
 T = TypeVar("T")
 
@@ -45,7 +45,7 @@ class QueryNode:
     peers: Peers
     reader: "Reader"
     parts: Parts
-    held: "HeldRows"
+    held: HeldRows
 
     def scanner(self, question: Question) -> Scanner:
         return Scanner(self.parts, self.host.threads, Pool(), question)

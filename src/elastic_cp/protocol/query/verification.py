@@ -19,7 +19,7 @@ from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.query import exchange, keys
-from elastic_cp.protocol.query.exchange import Columns, Round, Sorted
+from elastic_cp.protocol.query.held_rows import Columns, Round, Sorted
 from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.shares import QueryNode, Share
 from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
