@@ -83,19 +83,25 @@ def test_a_loss_of_power_keeps_what_was_written_and_brings_back_nothing(tmp_path
             platter.lose_power(tmp_path / str(turn))
             disk, root = FolderDisk(platter.folder), platter.folder / "files"
             assert {str(each.relative_to(root)): each.read_bytes() for each in root.glob("*/*/*")} == kept
-            assert not any(data in (platter.folder / write_log.NAME).read_bytes() for data in gone)
+            left = b"".join(each.read_bytes() for each in platter.folder.rglob("*") if each.is_file())
+            assert not any(data in left for data in gone)
 
 
 def test_a_small_file_takes_one_fsync(tmp_path, monkeypatch):
     platter, disk = Platter(tmp_path, monkeypatch), FolderDisk(tmp_path)
+    asyncio.run(disk.write("earlier/version/0", b"rows"))
     platter.fsyncs = 0
     asyncio.run(disk.write("job/version/0", b"rows"))
     assert platter.fsyncs == 1 and (tmp_path / "files/job/version/0").stat().st_mode & 0o777 == 0o600
+    assert asyncio.run(disk.list("")) == ["earlier", "job"]
+    for job in ("earlier", "job"):
+        asyncio.run(disk.delete(job))
+    assert os.listdir(tmp_path / "files") == []
 
 
 @pytest.mark.parametrize("length", [1, 16, 4096 + 10, 4096 + 5000])
 def test_a_torn_record_spoils_no_other_and_is_cleared(tmp_path, length):
-    disk, log = FolderDisk(tmp_path), tmp_path / write_log.NAME
+    disk, log = FolderDisk(tmp_path), tmp_path / "files" / write_log.NAME
     asyncio.run(disk.write("job/a/0", b"first"))
     asyncio.run(disk.write("job/a/1", b"rider" * 2000))
     os.truncate(log, 4096 + length)

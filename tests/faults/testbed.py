@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 import xxhash
 
+from elastic_cp.cluster.storage import write_log
 from elastic_cp.protocol.core import tree
 from tests.cluster.machines import Machines
 from tests.faults import recorded_node
@@ -44,7 +45,7 @@ def list_files(node_folders):
     found = {}
     for folder in node_folders:
         for parent, _, names in os.walk(folder / "files"):
-            for path in (Path(parent, name) for name in names):
+            for path in (Path(parent, name) for name in names if name != write_log.NAME):
                 with contextlib.suppress(FileNotFoundError):
                     checksum = xxhash.xxh3_64_intdigest(path.read_bytes())
                     found[str(path.relative_to(folder / "files"))] = checksum

@@ -1,9 +1,8 @@
 """A node's data folder.
 
 lock        held while a node runs here; contains its Member
-files/      what the protocol stores; not made while the recorded folder is missing
+files/      what the protocol stores, with its `write_log.py`; not made while the recorded folder is missing
 scratch/    files that are being written; emptied at each start, but for the room for erasures
-write-log   jobs' small files that may not be durable in `files/` yet: see `write_log.py`
 node.log
 disk.json   on a real machine: see `disk_ids.py`
 owner.json  in a machine's first node: the cluster that it belongs to
@@ -97,8 +96,8 @@ class FolderDisk:
         self._log: write_log.WriteLog | None = None
         if not lacks_disk:
             files.make_folder(self._root)
-            with contextlib.suppress(OSError):  # As on a disk that was full before the first start.
-                self._log = write_log.WriteLog(folder, self._root, self._scratch, self._tree_lock)
+            with contextlib.suppress(OSError):  # A node with a failing disk still works.
+                self._log = write_log.WriteLog(self._root, self._scratch, self._tree_lock)
         # An earlier process may have died between making a name and syncing it.
         for path, _, _ in os.walk(self._root):
             files.sync(Path(path))
@@ -155,7 +154,7 @@ class FolderDisk:
         if self._log and folder == self._root and self._tree_lock.acquire(blocking=False):
             self._log.checkpoint_if_due()  # Every node lists its jobs now and then.
             self._tree_lock.release()
-        return os.listdir(folder)
+        return [name for name in os.listdir(folder) if folder != self._root or name != write_log.NAME]
 
     def _write(self, path: Path, data: bytes | memoryview) -> None:
         if self._lacks_disk:

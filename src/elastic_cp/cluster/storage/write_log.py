@@ -2,7 +2,8 @@
 
 The file is also written to its usual place, without syncing, and is only ever read from there. After a loss
 of power, the next start mends it from the log. Now and then a checkpoint syncs all such files together, and
-empties the log. A file's record is overwritten when the file is deleted or replaced.
+removes the log. A file's record is overwritten when the file is deleted or replaced. The log lies among the
+files, so whoever removes or protects those does the same to it.
 
 Each record begins a block of its own, so a torn write spoils no other. See journal/nodes-that-pay.md.
 """
@@ -14,8 +15,7 @@ import struct
 import sys
 import threading
 import time
-import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,7 +23,7 @@ import xxhash
 
 from elastic_cp.cluster.storage import files, reserve
 
-NAME = "write-log"
+NAME = ".write-log"
 LARGEST_FILE_BYTES = 1 << 20
 CHECKPOINT_BYTES, CHECKPOINT_AFTER_S = 16 << 20, 600.0
 LEAST_FREE_BYTES = 16 * CHECKPOINT_BYTES
@@ -40,23 +40,23 @@ class _Record(NamedTuple):
 
 
 class WriteLog:
-    def __init__(self, folder: Path, root: Path, scratch: Path, lock: threading.Lock) -> None:
+    def __init__(self, root: Path, scratch: Path, lock: threading.Lock) -> None:
         """`root` has the files. Callers hold the `lock`, which also guards its names. Raises OSError."""
         self._root, self._scratch, self._lock = root, scratch, lock
-        self._file = os.open(folder / NAME, os.O_RDWR | os.O_CREAT, 0o600)
-        weakref.finalize(self, os.close, self._file)
-        files.sync(folder)
+        self._path = root / NAME
         self._records: list[_Record] = []
         self._unsynced_folders: set[Path] = set()
         self._began_at, self._is_in_checkpoint = time.monotonic(), False
-        logged = (folder / NAME).read_bytes()
-        self._end = _padded(len(logged))
+        logged = self._path.read_bytes() if self._path.exists() else b""
+        self._end, self._is_named = _padded(len(logged)), False
         latest: dict[Path, bytes] = {}
         for record, data in self._parsed(logged):
             self._records.append(record)
             latest[record.path] = data
         for path, data in latest.items():
             self._mend(path, data)
+        if logged and not latest:
+            self._empty()
 
     def write(self, path: Path, data: bytes | memoryview, reserve_bytes: int) -> bool:
         """False if the file must be written in the usual way."""
@@ -70,8 +70,7 @@ class WriteLog:
         self._end += _padded(len(entry))
         self._records.append(_Record(path, start, self._end))  # A write that fails may leave a part of it.
         try:
-            self._overwrite(start, entry)
-            os.fsync(self._file)
+            self._put({start: entry})
             self._place(path, data)
         except OSError:
             return False
@@ -90,9 +89,7 @@ class WriteLog:
         if len(gone) == len(self._records):
             return self._empty()
         try:
-            for record in gone:
-                self._overwrite(record.start, bytes(record.stop - record.start))
-            os.fsync(self._file)
+            self._put({record.start: bytes(record.stop - record.start) for record in gone})
         except OSError:  # On some file systems, even that needs room.
             _sync_all(self._root, self._records)
             return self._empty()
@@ -113,14 +110,22 @@ class WriteLog:
                 self._unsynced_folders, self._is_in_checkpoint = set(), False
 
     def _empty(self) -> None:
-        os.ftruncate(self._file, 0)
-        os.fsync(self._file)
+        self._path.unlink(missing_ok=True)
+        self._is_named = False
+        files.sync(self._root)
         self._records, self._end = [], 0
 
-    def _overwrite(self, start: int, data: bytes) -> None:
-        done = 0
-        while done < len(data):
-            done += os.pwrite(self._file, data[done:], start + done)
+    def _put(self, by_start: Mapping[int, bytes]) -> None:
+        """Durably."""
+        with open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as file:
+            for start, data in by_start.items():
+                done = 0
+                while done < len(data):
+                    done += os.pwrite(file.fileno(), data[done:], start + done)
+            os.fsync(file.fileno())
+        if not self._is_named:
+            files.sync(self._root)
+            self._is_named = True
 
     def _parsed(self, logged: bytes) -> Iterator[tuple[_Record, bytes]]:
         """Blocks that begin no whole record were torn by a crash, and are cleared as a deletion would."""
@@ -137,7 +142,7 @@ class WriteLog:
                 continue
             if any(block):
                 with contextlib.suppress(OSError):
-                    self._overwrite(start, bytes(len(block)))
+                    self._put({start: bytes(len(block))})
             start += BLOCK_BYTES
 
     def _mend(self, path: Path, data: bytes) -> None:
