@@ -43,7 +43,7 @@ Two kinds of unchanged week still listed something. Both were tuned on the seeds
 
 **Sums alone cannot tell a card from a crowd.** The moves in `lines` last all week, at 8 to 35 times the dispersion of its days. That looked like a signature, but Hangzhou's ratio is 8 to 13, and its real moves look just like lumps. Two rules on sums were worked through, and neither was built. A tail heavy enough for `lines` needs about 18 deviations, where Hangzhou's aim is six. A slack of the total's own deviation is right for a Pareto tail of index 2, but on a network of 12,000 stations it exceeds most stations' whole count, and would hide closures.
 
-So each block now looks at its 128 busiest cards, and the sums carry the most that any has at each label. A change must exceed that. It brought `lines` to 2.5% and 5.8%. A card's count is known only for the whole period, so in a window of eight weeks a steady card's rise is bounded eight times too high. A card for cash fares would then hide everything, so one that is seen at most stations is passed over.
+So each block now looks at its 128 busiest cards, and the sums carry the most that any has at each label. A change must exceed that. It brought `lines` to 2.5% and 5.8%. A card's count is known only for the whole period, so in a window of eight weeks a steady card's rise is bounded eight times too high. A card for cash fares would then hide everything, so one that is seen at most stations is passed over. That rule first went by the longest mode. The benchmark without fits had no hours, and passed; through fits, where `generate` has 168 hours and 60 stations, every busy card was passed over and 30 of 40 weeks listed something. The intervals of fares and components then held only two times in three, so the card now widens them too.
 
 **Few weeks get a prior.** Nothing in two weeks shows how much a fare varies from week to week. A spread of 2% over the root of the earlier weeks is added to the measured one, and among few labels their own spread up to 5%. It decides only what is listed: in the intervals it would make those of random halves hold always. Adding it, rather than taking the larger, brought `lines` from 5.8% to 0.8%, together with 128 cards for 64. It costs power after one week: a move of 15% in 20,000 taps is found in 93% of weeks with counting noise alone and in 38 to 94% otherwise, where it was 82 to 100%. Applied to single days too, it hid a network's closed hour, so it is only for whole weeks.
 

@@ -94,6 +94,13 @@ def test_a_very_busy_card_that_comes_or_goes_is_not_listed_and_a_closure_beside_
         assert listed(changes(own, by="station")) == {"Stop 07": -1}
 
 
+def test_a_busy_card_is_known_by_its_stations_although_it_has_all_labels_of_a_longer_mode(cluster):
+    taps = week(0).assign(slot=lambda own: own.time.dt.minute)
+    taps = pd.concat([taps, taps.sample(4000, random_state=0).assign(card="X", station="Stop 04")])
+    result = fit(taps, 1, modes=["card", "station", "slot"], cluster=cluster, allow_overlap=True)
+    assert result.sums("own").busiest["station"] == {"Stop 04": 4000}
+
+
 def test_a_card_that_stands_for_many_riders_hides_no_change(cluster):
     before, after = (own.assign(card=own.card.mask(own.index % 4 == 0, "cash")) for own in map(week, (0, 1)))
     result = fit(

@@ -82,7 +82,7 @@ def compare(
         raise CannotTell("outages leave no day that both periods observed; compare with another week")
     whole = judge_totals(weeks, found, of_weeks=True)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())
-    figures = (each.item() for each in _figures(whole, whole.variation, weeks))
+    figures = (each.item() for each in _figures(whole, whole.variation, weeks, *weeks.one_card.total))
     total = Change(*figures, is_moved)  # type: ignore[call-arg]
     is_shared = is_moved and found.are_shared(whole.after[0], whole.before[0]).item()
     listed = found.listed(FALSE_ALARMS / tables)
@@ -90,7 +90,7 @@ def compare(
         is_giant = found.before > found.before.sum() * 0.9
         listed = listed | is_giant & ((found.after - found.before) * total.change > 0)
     before, after, change, low, high = (
-        each[:, 0] for each in _figures(found, _with_shifts(found, whole), weeks)
+        each[:, 0] for each in _figures(found, _with_shifts(found, whole), weeks, *weeks.one_card[:2])
     )
     return Comparison(
         labels,
@@ -120,7 +120,9 @@ def _with_shifts(found: Verdict, whole: Verdict) -> Variation:
     )
 
 
-def _figures(found: Verdict, variation: Variation, weeks: Weeks) -> tuple[Array, ...]:
+def _figures(
+    found: Verdict, variation: Variation, weeks: Weeks, rise: Array | float, fall: Array | float
+) -> tuple[Array, ...]:
     """Before, after, the change and its interval, which is Wilson's for the later count's part of both."""
     after, before, times, _ = found.pair
     reach = variation.t(least_score(0.05)) ** 2 * variation.dispersion
@@ -132,7 +134,7 @@ def _figures(found: Verdict, variation: Variation, weeks: Weeks) -> tuple[Array,
         return np.asarray(np.where((before == 0) & (side > 0), np.inf, times * part / (1 - part) - 1))
 
     with np.errstate(divide="ignore", invalid="ignore"):
-        low = end(np.maximum(after - weeks.found / found.worth, 0), -1)
-        high, change = end(after + weeks.lost / found.worth, 1), after / before - 1
+        low = end(np.maximum(after - (weeks.found + rise) / found.worth, 0), -1)
+        high, change = end(after + (weeks.lost + fall) / found.worth, 1), after / before - 1
     has_counts = after + before > 0
     return found.before, found.after, change, *(np.where(has_counts, each, np.nan) for each in (low, high))

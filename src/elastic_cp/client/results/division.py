@@ -23,7 +23,7 @@ from elastic_cp.client.changes.weeks import Weeks
 from elastic_cp.client.results.sides import Kept, Sides
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, WORKDAYS
-from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Axes, Table
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, WHOLE_INPUT, Axes, Table
 
 MOST_SHARES = 1 << 22
 """Of a table: a week's cells times the rank. A larger one is summed over some of its axes."""
@@ -140,13 +140,14 @@ def divided(sides: Sides, patterns: Sequence[Patterns], worth: float, tables: in
         sums[own] += (values * (sign < 0)) @ main.shares[slot]
     inflation = np.average((variances * usual).clip(worth), axis=0, weights=main.times.sum(axis=1) + 1e-9)
     new = ((main.counts[0] - main.due(growth[0])) * (signs[0] > 0)).sum()
+    one_card = sum(own.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0.0) for own in sides.busiest)
     return Divided(
         sums.T,
         sums.T * inflation[:, None],
         np.broadcast_to(main.kept.observed, sums.T.shape),
         _covered(sides, main),
-        float(new) if new >= LEAST_NEW * main.counts[0].sum() else 0.0,
-        _changed(parts, growth, worth, tables),
+        float(new) if new >= LEAST_NEW * main.counts[0].sum() + one_card else 0.0,
+        _changed(parts, growth, worth, tables, one_card),
     )
 
 
@@ -228,10 +229,11 @@ def _covered(sides: Sides, main: _Cells) -> Array:
     return np.asarray(main.times[0] @ kept / (days @ whole).clip(1e-9))
 
 
-def _changed(parts: Sequence[_Cells], growth: Array, worth: float, tables: int) -> Array:
+def _changed(parts: Sequence[_Cells], growth: Array, worth: float, tables: int, one_card: float) -> Array:
     """By component, whether its counts lie on other labels or hours than in the earlier weeks.
 
-    A fit follows its own rows' noise by about a count for each label, so more than that must have moved.
+    A fit follows its own rows' noise by about a count for each label, so more than that must have moved,
+    beside what `one_card` can have.
     """
     sizes = {
         axis: size for own in parts for axis, size in zip(own.axes, own.kept.is_common.shape, strict=True)
@@ -262,7 +264,7 @@ def _changed(parts: Sequence[_Cells], growth: Array, worth: float, tables: int) 
             is_apart = np.maximum(found.after, usual) > FAR**2 * np.minimum(found.after, usual)
             is_far |= is_apart & (np.abs(found.pair.deviates(found.level)) > FAR_DEVIATES)
             moved = (np.abs(found.after - usual) * is_far).sum(axis=0)
-            is_changed |= moved > LEAST_MOVED * (found.after + usual).sum(axis=0) + fitted
+            is_changed |= moved > LEAST_MOVED * (found.after + usual).sum(axis=0) + fitted + one_card / worth
     return is_changed
 
 

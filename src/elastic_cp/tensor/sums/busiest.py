@@ -18,6 +18,8 @@ LEAST_ROWS_A_WEEK, LEAST_TIMES_THE_MEAN = 200, 3
 MOST_CARDS = 128
 """Of a block."""
 MANY_LABELS = 10
+PLACES = ("station", "stop", "route", "line")
+"""Without a mode of such a name, a card for many riders must be at most labels of every mode."""
 _ENTRIES_AT_ONCE = 1 << 20
 
 
@@ -29,11 +31,12 @@ def busiest_in(
         return {}
     of_a_person = LEAST_ROWS_A_WEEK * max(1, days / DAYS_A_WEEK) * totals.sum() / rows
     cards = np.flatnonzero(totals >= max(of_a_person, LEAST_TIMES_THE_MEAN * totals.mean()))
-    longest = max(axes, key=lambda axis: block.sizes[axes[axis]], default=None)
+    telling = [axis for axis, mode in axes.items() if block.sizes[mode] >= MANY_LABELS]
+    telling = [axis for axis in telling if axis.lower() in PLACES] or telling
     most, whole = {axis: np.zeros(block.sizes[mode]) for axis, mode in axes.items()}, 0.0
     for card in cards[np.argsort(-totals[cards], kind="stable")[:MOST_CARDS]].tolist():
         counts = {axis: _by_label(block, card, mode) for axis, mode in axes.items()}
-        if longest and 2 * np.count_nonzero(counts[longest]) > len(counts[longest]) >= MANY_LABELS:
+        if telling and all(2 * np.count_nonzero(counts[own]) > len(counts[own]) for own in telling):
             continue
         most, whole = {axis: np.maximum(most[axis], counts[axis]) for axis in axes}, max(whole, totals[card])
     if not whole:
