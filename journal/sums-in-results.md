@@ -76,3 +76,8 @@ Every Parquet file of a result had a column `label`, and our own checks for leak
 
 - `score` from a stripped copy with private dates ignored the copy's closed dates: 0.663 where the whole result gave 0.673. The copy now keeps each weekday's open part.
 - Under `--ridge 0.01`, `expected` gave 59% of the fitted taps. It now holds the model's sum against the input's, and refuses below 95%.
+
+## Overlapping components took their common fall for noise
+
+The test of a fall without cards passed at rank 16 for one seed in six. Five or six of the 16 components share the pattern that fell, and the verdict took their spread for this week's noise, so neither they nor the total of −12% were listed.
+With over four earlier weeks, that spread may now widen a component's variance only to twice what those weeks show. All six seeds then list the fall, and four did with a limit of four times. Twelve unchanged weeks at rank 16, with and without cards, listed nothing, and 190 of their 192 intervals held.

@@ -223,7 +223,8 @@ def test_rows_without_a_dating_cell_and_with_two_dates_are_refused(cluster, tmp_
 
 @pytest.mark.parametrize(("stored", "fitted"), [("06:00", "03:00"), ("06:00", "00:00"), (None, "06:00")])
 def test_a_datasets_filter_keeps_its_days_in_a_fit_with_others(cluster, tmp_path, stored, fitted):
-    path, dataset = written(tmp_path / "a.csv", week(0, cards=60)), cluster.dataset(tmp_path.name)
+    taps = pd.concat([week(0, cards=60), week(1, cards=60)])
+    path, dataset = written(tmp_path / "a.csv", taps), cluster.dataset(tmp_path.name)
     dataset.add(path, modes=STORED, day_starts=stored, where="time:hour-of-week!=20..30")
     listed = outages({"station": "Stop 00", "end": str(at(1, 12)), "weight": 0.5})
     modes = ["card", "station", "time:hour"]

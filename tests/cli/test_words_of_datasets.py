@@ -54,7 +54,7 @@ def test_a_later_word_of_the_dataset_leaves_a_result_sound(added, cluster):
         {
             "key": ["card", "id"],
             "where": "station!=Stop 01",
-            "unknown": Outage("Stop 00", at(1), at(2)).listed,
+            "unknown": [Outage("Stop 00", at(1), at(2)).listed[0] | {"fare": "pass"}],
         },
     ],
     ids=["plain", "sifted"],

@@ -61,6 +61,7 @@ def compare(
     until: date | None = None,
     tables: int = 1,
     finer: Callable[[], Comparison | None] = lambda: None,
+    overlap: bool = False,
 ) -> Comparison:
     """The newest week of `counts`, or `since` to `until`, against the weeks before it.
 
@@ -69,6 +70,7 @@ def compare(
 
     `finer` compares the same rows by a mode with more labels. Few labels and few weeks cannot show how much
     counts vary, as they do when busy riders come and go, so they are taken to vary at least as those do.
+    Labels `overlap` if they divide the same cells, as components do.
     """
     labels, weeks, after_dates, before_dates = by_week(counts, earlier, since, until)
     if labels and not isinstance(counts.squares, np.ndarray):
@@ -78,7 +80,10 @@ def compare(
         dispersion = known.noise[0] / (np.ones((1, 1)) if weeks.worth is None else weeks.worth)
         least = Variation(dispersion, dispersion**2 / known.noise[1])
     are_days = bool(after_dates) and bool((weeks.sums.any(axis=0).sum(axis=-1) <= 1).all())
-    if not labels or not (found := judge(weeks, least=least, of_weeks=not are_days)).pair.weeks.any():
+    if (
+        not labels
+        or not (found := judge(weeks, least=least, of_weeks=not are_days, overlap=overlap)).pair.weeks.any()
+    ):
         raise CannotTell("outages leave no day that both periods observed; compare with another week")
     whole = judge_totals(weeks, found, of_weeks=True)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())

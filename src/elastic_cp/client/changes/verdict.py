@@ -38,7 +38,7 @@ USUAL_SPREAD, WIDE_SPREAD = 0.02, 0.05
 """Of a count from week to week, as shares: what is assumed of any label, and the most that a few can show."""
 _FAR, _EVENT = 3.0, 6.0
 """In standard deviations."""
-_MEDIAN_SQUARE, _MOST_OF_KNOWN = 0.455, 4
+_MEDIAN_SQUARE, _MOST_OF_KNOWN, _MOST_OF_OVERLAPPING = 0.455, 4, 2
 _MOST_OF_COMMON, _LEAST_WORTH = 30, 1e-4
 """Bounds of a label's worth. The second is of a row's, for an input that repeats the earlier one exactly."""
 
@@ -131,11 +131,17 @@ class Verdict:
 
 
 def judge(
-    weeks: Weeks, *, has_shift: bool = True, least: Variation | None = None, of_weeks: bool = False
+    weeks: Weeks,
+    *,
+    has_shift: bool = True,
+    least: Variation | None = None,
+    of_weeks: bool = False,
+    overlap: bool = False,
 ) -> Verdict:
     """`least` is what is known of the variation beforehand. Labels that differ far more have changed.
 
     Counts `of_weeks` also vary by what lasts a whole week, which their days cannot show.
+    Labels that `overlap` share each change, so that many move at once. With enough weeks, that is no noise.
     """
     worth = np.ones((1, 1)) if weeks.worth is None else weeks.worth
     events = weeks if weeks.worth is None else replace(weeks, sums=weeks.sums / worth[..., None])
@@ -155,7 +161,9 @@ def judge(
     if least:
         variation = variation.at_least(least.dispersion, least.freedom)
     dispersion, freedom = _of_labels(pair, shift, variation.dispersion, has_weeks)
-    if least and has_shift:
+    if overlap and has_weeks:
+        dispersion = np.minimum(dispersion, _MOST_OF_OVERLAPPING * variation.dispersion)
+    elif least and has_shift:
         dispersion = np.minimum(dispersion, _MOST_OF_KNOWN * variation.dispersion)
         freedom = np.array(PRIOR_FREEDOM[1])
     variation = variation.at_least(dispersion, freedom)

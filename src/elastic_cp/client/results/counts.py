@@ -73,7 +73,7 @@ class Counted:
             return self._by_labels(by, tables)
         if by == COMPONENT:
             sums, variances, observed, *_ = self.divided
-            return self._compared(range(len(sums)), sums, observed, variances, tables)
+            return self._compared(range(len(sums)), sums, observed, variances, tables, COMPONENT)
         if by == HOUR_OF_DAY and HOUR in sides.sums.labels:
             labels, (sums, observed) = sides.sums.labels[HOUR].to_list(), sides.summed(HOUR)
         elif by == WEEKDAY and sides.since:
@@ -94,13 +94,22 @@ class Counted:
         tables: int | None,
         mode: str | None = None,
     ) -> Comparison:
-        counts, *earlier = self.sides.counts(labels, sums, observed, squares, mode)
+        overlap = mode == COMPONENT
+        counts, *earlier = self.sides.counts(labels, sums, observed, squares, None if overlap else mode)
         since, until = self.sides.since, self.sides.until
 
         def finer() -> Comparison | None:
             return None if mode and mode == self._longest else self.finest
 
-        return compare(counts, earlier, since=since, until=until, tables=tables or self.tables, finer=finer)
+        return compare(
+            counts,
+            earlier,
+            since=since,
+            until=until,
+            tables=tables or self.tables,
+            finer=finer,
+            overlap=overlap,
+        )
 
     @functools.cached_property
     def finest(self) -> Comparison | None:
