@@ -1,6 +1,7 @@
 """Our decoder of Parquet pages gives what Arrow's does, for sound files and for damaged ones."""
 
 import gc
+import os
 import random
 from contextlib import suppress
 from datetime import date
@@ -12,8 +13,11 @@ import pytest
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import decoded
+from elastic_cp.tensor.input import batch_reader
+from elastic_cp.tensor.input.files import list_files
 from elastic_cp.tensor.input.formats import parquet
 from elastic_cp.tensor.source import InputOptions
+from tests.tensor.reading_support import write
 
 INTEGERS = [pa.int8(), pa.uint16(), pa.int32(), pa.uint32(), pa.int64(), pa.uint64(), pa.date32()]
 TIMES = [pa.timestamp("s"), pa.timestamp("ms", "Europe/Paris"), pa.timestamp("us"), pa.timestamp("ns")]
@@ -197,3 +201,18 @@ def test_batches_are_let_go_without_the_collector_of_cycles(tmp_path, monkeypatc
         assert pa.total_allocated_bytes() == before
     finally:
         gc.enable()
+
+
+@pytest.mark.skipif(not hasattr(os, "posix_fadvise"), reason="the system takes no advice")
+def test_the_disk_is_told_of_a_pieces_used_columns_and_no_others(tmp_path, monkeypatch):
+    rng, options = np.random.default_rng(0), InputOptions.for_new_job({"modes": ["A", "c"]})
+    columns = {name: rng.integers(0, 2**62, 400_000) for name in "abc"}
+    (file,) = list_files([str(write(tmp_path / "t.parquet", columns, row_group_size=200_000))], None)
+    schema, asked = batch_reader.read_schema(file, options), []
+    monkeypatch.setattr(os, "posix_fadvise", lambda _, start, size, advice: asked.append((start, size)))
+    assert batch_reader.is_worth_asking_ahead(file)
+    batch_reader.ask_ahead(file, 1, schema, options)
+    first, _, last = map(pq.read_metadata(file.path).row_group(1).column, range(3))
+    assert asked[0][0] == first.dictionary_page_offset
+    assert sum(asked[-1]) == last.dictionary_page_offset + last.total_compressed_size
+    assert sum(size for _, size in asked) == first.total_compressed_size + last.total_compressed_size
