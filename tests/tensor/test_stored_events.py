@@ -11,9 +11,8 @@ import pytest
 from elastic_cp.protocol.load import opener
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.builder import content_hash
-from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels, merged_labels
 from elastic_cp.tensor.stored.file_format import Heads
-from elastic_cp.tensor.stored.rows import merged_labels
 from tests.tensor.samples import colliding_texts
 from tests.tensor.stored_support import HeldDataset
 

@@ -67,11 +67,15 @@ async def open_block(
 ) -> tuple[Opened, Unsent]:
     form, compute = request.form, session.threads.compute
     ends, columns = bounds(request.block, form.grid.blocks), question.read_columns
-    files = await few_at_a_time((parts.open(own, columns) for own in request.files), FILES_AT_ONCE)
+    opening = (
+        parts.open(own, columns, with_sums=ends[0] <= own.tiles.low and own.tiles.high <= ends[1])
+        for own in request.files
+    )
+    files = await few_at_a_time(opening, FILES_AT_ONCE)
     window = await compute(lambda: Window(question, files))
     most_rows = sum(file.index.rows_between(*ends) for file in files)
     pool = session.pool_for_loading(form.grid, most_rows * form.grid.blocks)
-    opener = await compute(lambda: WindowOpener(form, window, most_rows, pool))
+    opener = await compute(lambda: WindowOpener(form, window, files, most_rows, pool))
 
     async def read(step: tuple[int, int]) -> list[Portion]:
         wanted = [(*own, columns) for own in zip(request.files, files, strict=True)]

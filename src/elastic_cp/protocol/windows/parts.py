@@ -108,7 +108,9 @@ class Parts:
         yield
         held.clear()
 
-    async def open(self, located: LocatedTiles, columns: Collection[int]) -> OpenFile:
+    async def open(
+        self, located: LocatedTiles, columns: Collection[int], *, with_sums: bool = False
+    ) -> OpenFile:
         index = Index.decode(*await self._read(located, span_of_index(located.tiles)))
         coded = [column for column in columns if index.columns[column].has_list]
         parts = await every(self._read(located, index.span_of_list(column)) for column in coded)
@@ -118,7 +120,8 @@ class Parts:
         keyed, repacked = index.long_key_column, None
         if index.format == 1 and keyed is not None and keyed in columns:
             repacked = await self._repacked_keys(located, index, keyed)
-        return OpenFile(index, lists, await self.cancelled(located), repacked)
+        sums = (await self._read(located, index.sums))[0] if with_sums and index.sums else None
+        return OpenFile(index, lists, await self.cancelled(located), repacked, sums)
 
     async def _repacked_keys(
         self, located: LocatedTiles, index: Index, column: int
@@ -140,7 +143,8 @@ class Parts:
         self, located: LocatedTiles, file: OpenFile, columns: Sequence[int], low: int, high: int
     ) -> Portion:
         tiles, sections = file.index.tiles_between(low, high), [HEADS, *columns]
-        return Portion(file, tiles, {at: await self._parts(located, file, at, tiles) for at in sections})
+        read = {at: await self._parts(located, file, at, tiles) for at in sections if tiles}
+        return Portion(file, tiles, read)
 
     async def portions(
         self, wanted: Sequence[tuple[LocatedTiles, OpenFile, Sequence[int]]], low: int, high: int, pool: Pool

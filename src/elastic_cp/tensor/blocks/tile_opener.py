@@ -24,13 +24,13 @@ from elastic_cp.tensor.days.counts import added, tallied
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.empty_cells import IS_VOID
 from elastic_cp.tensor.input.columns.timestamps import time_labels
-from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels, merged_labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.repeats.superseded import NONE, Superseded
 from elastic_cp.tensor.scatter.row_format import NO_TEXTS, RowFormat, Settling
 from elastic_cp.tensor.source import MOST_MODES, Mode
-from elastic_cp.tensor.sums.tables import Sums
-from elastic_cp.tensor.sums.tally import NativeSums, SumsTally
+from elastic_cp.tensor.sums.tables import TIME, Sums
+from elastic_cp.tensor.sums.tally import HOUR_BITS, NativeSums, SumsTally
 from elastic_cp.tensor.tiles import bucket_parts
 from elastic_cp.tensor.tiles.bucket_parts import Field
 from elastic_cp.tensor.tiles.tile import Tile
@@ -86,7 +86,9 @@ class _Native(ctypes.Structure):
     """As in open.h."""
 
     _fields_ = (
-        *_integers("modes", "slice_mode", "entries", "index_bytes", "settling", "dated_field"),
+        *_integers(
+            "modes", "slice_mode", "entries", "index_bytes", "settling", "dated_field", "summed_modes"
+        ),
         ("uses", ctypes.c_int64 * MOST_FIELDS),
         *((name, ctypes.c_int64 * MOST_MODES) for name in ("mode_fields", "sizes")),
         *((name, ctypes.c_void_p * MOST_MODES) for name in ("rows_by_code", "margins", "has_zeros")),
@@ -203,13 +205,22 @@ class BlockOpener(_Opener):
         if form.summed is not None:
             firsts = [own[0] for own in self._labels]
             self._sums = SumsTally(form, firsts, self._quarters, rows, native.sums)
+        self._reads_sums = bool(
+            self._sums
+            and not (binary or form.schema.value or self._sums.needs_slices)
+            and (not dated or self._sums.has(*TIME))
+        )
+        """Where each row counts 1, the sums give the hours and most margins, which are then not tallied."""
+        if self._reads_sums:
+            native.summed_modes = sum(1 << mode for mode in self._other_modes() if self._is_summed(mode))
+            native.dated_ones = None
 
     def open(self, bucket: Sequence[Tile] | Bucket) -> None:
         rows = bucket.rows if isinstance(bucket, Bucket) else sum(tile.rows for tile in bucket)
         if rows > self._most_whole:
             return self._open_in_parts(bucket, rows, int(most_opened_rows(self._pool)))
         tiles = list(bucket)
-        labels, slices = Labels.concatenate([tile.labels for tile in tiles]).in_hash_order()
+        labels, slices = merged_labels([tile.labels for tile in tiles])
         with self._bucket(labels, rows):
             return self._open(tiles, slices, len(labels))
 
@@ -336,6 +347,8 @@ class BlockOpener(_Opener):
         native = self._native
         if not math.isfinite(native.absolute):
             raise InputError("the values are too large: their sum is beyond a 64-bit float")
+        if self._reads_sums:
+            self._read_the_sums()
         labels = list(map(Labels.concatenate, self._labels))
         margins = list(map(np.concatenate, self._margins))
         self._labels, self._margins = [], []
@@ -361,6 +374,33 @@ class BlockOpener(_Opener):
         tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours, self._incomplete)
         sums = self._sums.finish(block, labels, margins) if self._sums else None
         return Opened(block, totals, tally, self._rows, labels, margins, self.entries.claim, sums)
+
+    def _other_modes(self) -> dict[int, Array]:
+        """Each with the row of each of its field's codes."""
+        modes = (mode for mode in range(len(self._labels)) if mode != self._slice_mode)
+        return dict(zip(modes, self._rows_by_code, strict=True))
+
+    def _is_summed(self, mode: int) -> bool:
+        """Whether its margins follow from the sums."""
+        assert self._sums
+        if self._native.mode_fields[mode] != self._native.dated_field:
+            return self._sums.has(self._form.schema.modes[mode].name)
+        rows, stamps = self._other_modes()[mode], self._sums.stamps
+        (by_stamp := np.zeros(stamps.max(initial=0) + 1, np.uint32))[stamps] = rows
+        return bool((by_stamp[stamps] == rows).all())
+
+    def _read_the_sums(self) -> None:
+        assert self._sums
+        by_code, native = np.zeros(len(self._quarters), np.int64), self._native
+        if native.dated_field >= 0:
+            stamps, codes = np.unique(self._sums.stamps, return_index=True)
+            by_code[codes] = self._sums.over(*TIME)[stamps >> HOUR_BITS, stamps % (1 << HOUR_BITS)]
+            self._dated = [by_code, np.zeros_like(by_code), np.zeros(len(by_code))]
+        for mode, rows in self._other_modes().items():
+            if native.summed_modes >> mode & 1:
+                name, (margins,) = self._form.schema.modes[mode].name, self._margins[mode]
+                is_dated = native.mode_fields[mode] == native.dated_field
+                margins[:] = np.bincount(rows, by_code, len(margins)) if is_dated else self._sums.over(name)
 
     def _extend(self, mode: int, labels: Labels) -> None:
         margins, has_zeros = np.zeros(len(labels)), np.zeros(len(labels), np.bool_)

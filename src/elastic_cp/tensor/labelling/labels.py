@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from elastic_cp.libraries import plain
+from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.bindings import call, native_array
@@ -203,6 +203,21 @@ class TextIndex:
         found = np.empty(len(texts), np.int32)
         call("labels_find", self._texts.pointer(), self._slots, len(self._slots), texts.pointer(), found)
         return found
+
+
+def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:
+    """`in_hash_order` of all together, which is quicker where their hashes are spread over one range."""
+    arrays = [(plain(own.values), None if own.text is None else plain(own.text)) for own in lists]
+    described = np.array([(len(own), *map(address, its)) for own, its in zip(lists, arrays, strict=True)])
+    count, merged = int(described[:, 0].sum()), np.zeros(1, np.int64)
+    rows, values = np.empty(count, np.uint32), np.empty(count + 1, np.int64)
+    text = None if lists[0].text is None else np.empty(sum(own.values[-1] for own in lists), np.uint8)
+    call("merge_labels", described, len(lists), count, rows, values, text, merged)
+    if not (found := int(merged[0])):
+        return Labels.concatenate(lists).in_hash_order()
+    if text is None:
+        return Labels(values[:found].copy()), rows
+    return Labels(values[: found + 1].copy(), text[: values[found]].copy()), rows
 
 
 def coded_if_repeated(texts: pa.Array) -> pa.Array:

@@ -3,7 +3,8 @@
 It begins with `ECPT` and the format's number. Then come sections, and last the index. The first section has
 each tile's heads: its labels in the order of their hashes, and the number of rows of each. Each column then
 has a section, with a packed part for each tile, so that a reader takes only the columns that it needs. The
-last section has a part for each column, with its list of labels. Every part has a checksum.
+last section has a part for each column, with its list of labels. The file's sums may follow it.
+Every part has a checksum.
 """
 
 import functools
@@ -61,6 +62,8 @@ class Index(msgspec.Struct, frozen=True, dict=True):
     tile_table: bytes
     part_table: bytes
     """In the order of the file."""
+    sums: Span | None = None
+    """As `file_sums.py` packs them."""
 
     @staticmethod
     def decode(data: Array) -> "Index":

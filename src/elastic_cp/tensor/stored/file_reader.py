@@ -30,6 +30,8 @@ class OpenFile:
     """Rising."""
     repacked_keys: Callable[[range], list[Array]] | None = None
     """Of a file in format 1: gives some tiles' parts of long keys, as format 2 has them. It may block."""
+    sums: Array | None = None
+    """Packed, if it has any and they were asked for."""
 
 
 class Cut(NamedTuple):

@@ -11,9 +11,10 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, Writer
 from elastic_cp.tensor.bindings import fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
-from elastic_cp.tensor.stored import long_keys
+from elastic_cp.tensor.stored import file_sums, long_keys
 from elastic_cp.tensor.stored.columns import FILE, Column, Narrow, Numbers, bits_for, each, pack, range_of
-from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, checksum
+from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, Span, checksum
+from elastic_cp.tensor.stored.file_reader import NO_ROWS, OpenFile
 from elastic_cp.tensor.stored.rows import PackedRows, Rows, prefixes
 
 TILE_ROWS = 1 << 15
@@ -112,7 +113,8 @@ class FileWriter:
                 section.held.clear()
                 self.held_bytes -= page.size
 
-    def finish(self) -> Written:
+    def finish(self, dated: int | None = None) -> Written:
+        """`dated` is the column by whose days and hours its rows are summed."""
         if self._waiting:
             self._make_tiles()
         lists = {at: self._used_labels(at) for at in self._lists}
@@ -123,11 +125,26 @@ class FileWriter:
         entries = np.array([entry for own in sections for entry in own.entries], PART)
         tiles = np.array(self._tiles, TILE)
         index = Index(FORMAT, self._long_column, self._columns, tiles.tobytes(), entries.tobytes())
-        end = np.frombuffer(msgspec.msgpack.encode(index), np.uint8)
-        data, filled = fresh_bytes(len(index.header) + int(entries["size"].sum()) + len(end)), 0
-        for piece in itertools.chain([index.header], *map(self._pieces, sections), [end]):
-            data[filled : (filled := filled + len(piece))] = piece
-        return Written(data, len(end), checksum(end), int(tiles["rows"].sum()), lists, sorted(self._files))
+        size = len(index.header) + int(entries["size"].sum())
+        room = 2 * len(msgspec.msgpack.encode(index)) + int(file_sums.MOST_SHARE * size)
+        data, filled = fresh_bytes(size + room), 0
+
+        def append(pieces: Iterable[Array]) -> None:
+            nonlocal filled
+            for piece in pieces:
+                data[filled : (filled := filled + len(piece))] = piece
+
+        append(itertools.chain([index.header], *map(self._pieces, sections)))
+        sums = (
+            None if dated is None else file_sums.counted(OpenFile(index, lists, NO_ROWS), data[:size], dated)
+        )
+        if sums is not None:
+            index = msgspec.structs.replace(index, sums=Span(size, (len(sums),), (checksum(sums),)))
+            append([sums])
+        append([end := np.frombuffer(msgspec.msgpack.encode(index), np.uint8)])
+        return Written(
+            data[:filled], len(end), checksum(end), int(tiles["rows"].sum()), lists, sorted(self._files)
+        )
 
     def _pieces(self, section: _Section) -> Iterator[Array]:
         for page in section.spilled:

@@ -60,10 +60,10 @@ from elastic_cp.tensor.stored.rows import PackedRows, Rows, end_of, holding, pre
 from elastic_cp.tensor.tiles import bucket_parts
 from elastic_cp.tensor.tiles.tile_buffer import KEY_BYTES_A_ROW, Bucket, fewer_for_keys
 
-FILE_BYTES = 24 << 20
+FILE_BYTES = 32 << 20
 """A file that has grown to this is ended, and saved while the next is made."""
 ROWS_A_FILE_BYTE = 512
-"""The files of a dataset of over 13 billion rows are larger if memory allows, so that they stay few."""
+"""The files of a dataset of over 17 billion rows are larger if memory allows, so that they stay few."""
 STEP_ROWS = 1 << 17
 """Stored rows that are unpacked at a time."""
 RIVALS_A_ROW, MOST_STEPS_IN_ONE = 4, 16
@@ -400,7 +400,7 @@ class Rewriter:
         )
 
     def _end(self, week: int, high: int) -> Ended:
-        written, low = self._writers.pop(week).finish(), self._begun[week]
+        written, low = self._writers.pop(week).finish(self._dated), self._begun[week]
         days = written.lists[self._dated].values // QUARTERS_A_DAY if self._dated else self._days
         self._weeks_of_files.update((file, week) for file in written.files)
         first_day = int(days.min(initial=UNDATED) if week == week_of(UNDATED) else days.min())

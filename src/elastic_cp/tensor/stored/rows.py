@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from elastic_cp.libraries import address, plain
+from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import MOST_FIELDS, call
-from elastic_cp.tensor.labelling.labels import Labels, offsets_of
+from elastic_cp.tensor.labelling.labels import Labels, merged_labels, offsets_of
 from elastic_cp.tensor.stored.columns import VALUE, Narrow, Numbers, at, widened
 from elastic_cp.tensor.stored.long_keys import or_blank
 from elastic_cp.tensor.tiles.tile import Tile, fill_columns, placed_words
@@ -259,21 +259,6 @@ def _placed_keys(
     for (_, size), where in zip(parts, places, strict=True):
         order[where] = np.arange(end, end := end + size)
     return joined.take(order)
-
-
-def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:
-    """`in_hash_order` of all together, which is quicker where their hashes are spread over one range."""
-    arrays = [(plain(own.values), None if own.text is None else plain(own.text)) for own in lists]
-    described = np.array([(len(own), *map(address, its)) for own, its in zip(lists, arrays, strict=True)])
-    count, merged = int(described[:, 0].sum()), np.zeros(1, np.int64)
-    rows, values = np.empty(count, np.uint32), np.empty(count + 1, np.int64)
-    text = None if lists[0].text is None else np.empty(sum(own.values[-1] for own in lists), np.uint8)
-    call("merge_labels", described, len(lists), count, rows, values, text, merged)
-    if not (found := int(merged[0])):
-        return Labels.concatenate(lists).in_hash_order()
-    if text is None:
-        return Labels(values[:found].copy()), rows
-    return Labels(values[: found + 1].copy(), text[: values[found]].copy()), rows
 
 
 def _merged(parts: Sequence[tuple[Labels, Array, int]]) -> tuple[Labels, Array, list[Array]]:

@@ -210,6 +210,10 @@ class Window:
             return labels
         return labels.take(np.where(is_kept, np.arange(len(labels)), is_kept.argmax()))
 
+    def may_leave_out(self, file: int) -> bool:
+        """Whether the question could take away any share of its rows."""
+        return bool(self._sifting[file] or self._darkness or None in self.question.sifted)
+
     def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
         """`fields` has the column of each field of the body, as `fields_for` gives them."""
         has_values = self.question.schema.value is not None

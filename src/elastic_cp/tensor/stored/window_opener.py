@@ -13,11 +13,12 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.tile_opener import BlockOpener, Opened
+from elastic_cp.tensor.labelling.labels import merged_labels
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.file_reader import Cut, up_to
-from elastic_cp.tensor.stored.rows import merged_labels
+from elastic_cp.tensor.stored import file_sums
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, up_to
 from elastic_cp.tensor.stored.window import LEFT_OUT, Window, fields_for
-from elastic_cp.tensor.sums.tables import TIME
+from elastic_cp.tensor.sums.tables import DAY, HOUR
 from elastic_cp.tensor.sums.tally import HOUR_BITS
 from elastic_cp.tensor.tiles.tile_buffer import Bucket, most_opened_rows
 
@@ -39,21 +40,40 @@ class _KeyTables(NamedTuple):
 
 
 class WindowOpener(BlockOpener):
-    def __init__(self, form: RowFormat, window: Window, rows: int, pool: Pool) -> None:
+    def __init__(
+        self, form: RowFormat, window: Window, files: Sequence[OpenFile], rows: int, pool: Pool
+    ) -> None:
+        """Only files that lie wholly within the block may come with their sums."""
         question, self._keeps_sums = window.question, form.summed is not None
         self._window, self._fields = window, fields_for(question, form)
         binary = loss_named(question.loss).binary
-        form = replace(form, summed=form.summed or ())  # The rows of each hour are read from the sums.
+        form = replace(form, summed=form.summed or ())  # Events tally their hours only in the sums.
         super().__init__(form, lambda field: window.kept_labels(self._fields[field] or 0), rows, binary, pool)
-        assert self._sums
-        self._tally = self._sums
         self._dated_column = question.column_of(form.schema.dated_mode) if form.schema.dated_mode else None
         call("events_can_open", has_vectors := np.zeros(1, np.bool_))
-        are_events = not (binary or question.schema.value or self._tally.needs_slices)
-        has_hours = self._dated_column is None or self._tally.has(*TIME)
-        self._parts = self._parts_of_keys(form) if are_events and has_hours and has_vectors[0] else None
+        self._parts = self._parts_of_keys(form) if self._reads_sums and has_vectors[0] else None
         self._tables: dict[int, _KeyTables] = {}
-        self._tallied_modes = sum(1 << mode for mode in self._other_modes() if not self._is_summed(mode))
+        self._summed: dict[int, file_sums.Places] = {}
+        """The files whose rows are in the sums already."""
+        for at, file in enumerate(files):
+            if file.sums is not None:
+                self._take_sums(at, file)
+
+    def _take_sums(self, file: int, its: OpenFile) -> None:
+        """Any rows that do not count are subtracted when they come."""
+        window, tally, codes = self._window, self._sums, self._window.codes[file]
+        if not (self._parts and tally and self._dated_column is not None) or window.may_leave_out(file):
+            return
+        stamps, modes = tally.stamps[codes[self._dated_column]], self._form.schema.modes
+        places = {
+            DAY: (self._dated_column, stamps >> HOUR_BITS),
+            HOUR: (self._dated_column, stamps % (1 << HOUR_BITS)),
+        }
+        for mode, rows in self._other_modes().items():
+            if tally.has(name := modes[mode].name) and (column := window.question.column_of(modes[mode])):
+                places[name] = column, rows[codes[column]]
+        if file_sums.add_file(its, places, tally.cells):
+            self._summed[file] = places
 
     @property
     def buckets_at_once(self) -> int:
@@ -67,6 +87,8 @@ class WindowOpener(BlockOpener):
             bucket, writer = Bucket(self._pool), Writer(self._pool)
             for file, cut in itertools.chain(cuts, coming):
                 for piece in cut.pieces(BUCKET_ROWS):
+                    if file in self._summed:  # The general way sums its rows itself.
+                        self._subtract(file, piece, np.arange(piece.size))
                     if tile := self._window.tile(file, piece, self._fields):
                         bucket.write(tile, writer)
             if bucket:
@@ -77,37 +99,8 @@ class WindowOpener(BlockOpener):
             self.open(tiles)
 
     def finish(self) -> Opened:
-        if self._parts:
-            self._read_the_sums()
         opened = super().finish()
         return opened if self._keeps_sums else replace(opened, sums=None)
-
-    def _other_modes(self) -> dict[int, Array]:
-        """Each with the row of each of its column's codes."""
-        modes = (mode for mode in range(len(self._labels)) if mode != self._slice_mode)
-        return dict(zip(modes, self._rows_by_code, strict=True))
-
-    def _is_summed(self, mode: int) -> bool:
-        """Whether its margins follow from the sums, so that no row need be tallied for them."""
-        own, stamps = self._form.schema.modes[mode], self._tally.stamps
-        if self._dated_column is None or self._window.question.column_of(own) != self._dated_column:
-            return self._tally.has(own.name)
-        rows, by_stamp = self._other_modes()[mode], np.zeros(stamps.max(initial=0) + 1, np.uint32)
-        by_stamp[stamps] = rows
-        return bool((by_stamp[stamps] == rows).all())
-
-    def _read_the_sums(self) -> None:
-        """Sets the tallies that events skip. The sums also have the rows that went the general way."""
-        by_code = np.zeros(len(self._quarters), np.int64)
-        if self._dated_column is not None:
-            stamps, codes = np.unique(self._tally.stamps, return_index=True)
-            by_code[codes] = self._tally.over(*TIME)[stamps >> HOUR_BITS, stamps % (1 << HOUR_BITS)]
-            self._dated = [by_code, np.zeros_like(by_code), np.zeros(len(by_code))]
-        for mode, rows in self._other_modes().items():
-            if not self._tallied_modes >> mode & 1:
-                name, (margins,) = self._form.schema.modes[mode].name, self._margins[mode]
-                is_axis = self._tally.has(name)
-                margins[:] = self._tally.over(name) if is_axis else np.bincount(rows, by_code, len(margins))
 
     def _parts_of_keys(self, form: RowFormat) -> dict[int, Array] | None:
         """By column and code, its bits of a cell's key. None if there are too many cells for such keys."""
@@ -131,9 +124,9 @@ class WindowOpener(BlockOpener):
             elif column in self._parts:
                 others[column] = parts
         by_column, dated = sifting | others, self._dated_column
-        if dated is None:
+        if dated is None or not self._sums or file in self._summed:
             return _KeyTables(by_column, len(sifting), -1, None)
-        stamps = self._tally.stamps.take(codes_by_column[dated], mode="clip")
+        stamps = self._sums.stamps.take(codes_by_column[dated], mode="clip")
         return _KeyTables(by_column, len(sifting), list(by_column).index(dated), stamps)
 
     def _open_events(self, cuts: Sequence[tuple[int, Cut]]) -> None:
@@ -146,18 +139,19 @@ class WindowOpener(BlockOpener):
         columns = np.array([cut.packed[at] + own for file, cut in cuts for at, own in places[file]], np.int64)
         described, arrays, live, first = [], [], 0, address(columns)
         for file, cut in cuts:
-            (parts, sifting, dated, stamps), (is_kept, its_live) = (
-                self._tables[file],
-                self._window.marks(file, cut),
-            )
+            parts, sifting, dated, stamps = self._tables[file]
+            is_kept, its_live = self._window.marks(file, cut)
+            if (is_summed := file in self._summed) and is_kept is not None:
+                self._subtract(file, cut, np.flatnonzero(~is_kept))
             arrays.append(own := (plain(cut.lengths), is_kept, stamps))
-            described.append(
-                (first, len(parts), sifting, dated, len(cut.lengths), cut.size, *map(address, own))
-            )
+            counts = len(parts), sifting, dated, is_summed, len(cut.lengths), cut.size
+            described.append((first, *counts, *map(address, own)))
             first, live = first + len(parts) * columns.strides[0], live + its_live
         (labels, slices), before = merged_labels([cut.labels for _, cut in cuts]), self._native.total
         with self._bucket(labels, live) as opening:
-            call(
-                "events_open", opening, np.array(described, np.int64), len(cuts), slices, self._tallied_modes
-            )
+            call("events_open", opening, np.array(described, np.int64), len(cuts), slices)
         self._window.count(live, int(self._native.total - before))
+
+    def _subtract(self, file: int, cut: Cut, rows: Array) -> None:
+        if self._sums and len(rows):
+            file_sums.subtract_rows(cut, rows, self._summed[file], self._sums.cells)

@@ -79,6 +79,11 @@ class SumsTally:
     def needs_slices(self) -> bool:
         return self._long is not None
 
+    @property
+    def cells(self) -> dict[Axes, Array]:
+        """Its tables, to which others may add. The long mode must have no axis."""
+        return {axes: cells for axes, ((cells, _),) in self._tables.items()}
+
     def has(self, *axes: str) -> bool:
         """Whether one of its tables has these axes."""
         return any(set(axes).issubset(own) for own in self._tables)

@@ -161,9 +161,9 @@ INLINE void write_narrow_indices(Opening *opening, uint32_t (*rows)[STRIP], doub
     for (int64_t i = 0; i < count; i++)
         for (int column = 0; column < others; column++) indices[i * others + column] = narrow[column][i];
     for (int i = 0; i < STRIP; i++) magnitudes[i] = (int32_t)counts[i];
-    for (int first = 0; first < STRIP / 8; first++) /* in strides, as in `write_rows` */
-        UNROLLED for (int i = 0; i < STRIP; i += STRIP / 8)
-            for (int column = 0; column < others; column++) margins[column][rows[column][first + i]] += magnitudes[first + i];
+    for (int column = 0; column < others; column++)
+        for (int first = 0; margins[column] && first < STRIP / 8; first++) /* in strides, as in `write_rows` */
+            UNROLLED for (int i = 0; i < STRIP; i += STRIP / 8) margins[column][rows[column][first + i]] += magnitudes[first + i];
 }
 
 VECTORISED __attribute__((noinline)) static void store_counts(Opening *opening, const uint32_t *counts, int count) {
@@ -201,7 +201,7 @@ VECTORISED __attribute__((noinline)) static void write_counts(Opening *opening, 
         if (mode == opening->slice_mode) continue;
         uint32_t mask = layout->modes[mode].mask, shift = mask ? layout->modes[mode].shift - lowest : 0;
         for (int i = 0; i < STRIP; i++) rows[others][i] = cells[i] >> shift & mask;
-        margins[others++] = opening->margins[mode];
+        margins[others++] = opening->summed_modes >> mode & 1 ? NULL : opening->margins[mode];
     }
     switch (others) { /* constants let the compiler vectorise */
         case 2: write_narrow_indices(opening, rows, margins, counts, 2, count); break;

@@ -19,7 +19,8 @@ typedef struct {
 
 typedef struct {
     const KeyColumn *columns;
-    int64_t column_count, sifting /* Only the first so many leave rows out. */, dated /* or -1 */, labels, rows;
+    int64_t column_count, sifting /* Only the first so many leave rows out. */, dated /* or -1 */;
+    int64_t is_summed /* The sums have these rows already. */, labels, rows;
     const uint32_t *lengths;
     const uint8_t *is_kept; /* or NULL */
     const uint32_t *stamps; /* by the dated column's numbers, as in sums.h */
@@ -48,12 +49,12 @@ typedef struct {
 } KeyLayout;
 
 /* The first mode has the highest bits. */
-static KeyLayout key_layout(const Opening *opening, uint64_t tallied_modes) {
+static KeyLayout key_layout(const Opening *opening) {
     KeyLayout layout = {.others = opening->modes - 1};
     for (int other = layout.others - 1, shift = 0; other >= 0; other--) {
         int mode = other + (other >= opening->slice_mode), bits = bits_for(opening->sizes[mode] - 1);
         layout.shifts[other] = shift % 32, layout.masks[other] = low_bits(bits), shift += bits;
-        layout.margins[other] = tallied_modes >> mode & 1 ? opening->margins[mode] : NULL;
+        layout.margins[other] = opening->summed_modes >> mode & 1 ? NULL : opening->margins[mode];
     }
     return layout;
 }
@@ -74,13 +75,16 @@ INLINE uint32_t marks_before(Marks marks, uint64_t place) {
 }
 
 /* The stamps are in the strip already. */
-INLINE void tally_keys(const Opening *opening, const KeyLayout *layout, const uint32_t *keys, int count, SumsStrip *strip) {
+INLINE void tally_keys(const Opening *opening, const KeyLayout *layout, const uint32_t *keys, int count, bool is_summed,
+                       SumsStrip *strip) {
     for (int other = 0; other < layout->others; other++) {
+        if (is_summed && !layout->margins[other]) continue;
         uint32_t *rows = strip->rows[other + (other >= opening->slice_mode)];
         for (int i = 0; i < count; i++) rows[i] = keys[i] >> layout->shifts[other] & layout->masks[other];
         if (layout->margins[other])
             UNROLLED for (int i = 0; i < count; i++) layout->margins[other][rows[i]]++;
     }
+    if (is_summed) return;
     for (int i = 0; opening->sums.has_floats && i < count; i++) strip->values[i] = 1;
     add_to_sums(&opening->sums, strip, opening->modes, count);
 }
@@ -121,7 +125,7 @@ INLINE int64_t make_keys(const Opening *opening, const KeyLayout *layout, const 
         }
         for (; count && at < events->column_count; at++)
             add_column(events, at, row, rows, count < rows ? kept : NULL, keys, strip.stamps);
-        tally_keys(opening, layout, keys, count, &strip);
+        tally_keys(opening, layout, keys, count, events->is_summed, &strip);
         memcpy(all_keys + made, keys, count * sizeof *keys);
         made += count;
     }
@@ -249,11 +253,9 @@ Status events_can_open(bool *can) {
     return OK;
 }
 
-/* `slices` has one for each label of all `events`, and they rise within each. `tallied_modes` has a bit for each mode
- * whose margins are wanted. */
-VECTORISED Status events_open(Opening *opening, const Events *events, int64_t count, const uint32_t *slices,
-                              uint64_t tallied_modes) {
-    KeyLayout layout = key_layout(opening, tallied_modes);
+/* `slices` has one for each label of all `events`, and they rise within each. */
+VECTORISED Status events_open(Opening *opening, const Events *events, int64_t count, const uint32_t *slices) {
+    KeyLayout layout = key_layout(opening);
     int64_t slice_count = opening->sizes[opening->slice_mode], rows = 1;
     Share *shares;
     SCRATCH(shares, &opening->buffers[CURSORS], count);

@@ -146,7 +146,7 @@ INLINE void write_slices(Opening *opening, Layout *layout, const uint32_t *ends,
         sort_keys(&layout->shape, bits_for(place->mask), rows, out, count);
         if ((waiting += count) < WRITTEN_ROWS && slice + 1 < slices && slice - place->base < place->mask) continue;
         if (opening->settling == COUNT_EQUALS) count_equals(opening, layout, sorted, waiting, gathered, marks);
-        if (opening->dated_field >= 0) tally_dates(opening, layout, sorted, waiting, words);
+        if (opening->dated_field >= 0 && opening->dated_ones) tally_dates(opening, layout, sorted, waiting, words);
         if (opening->sums.count) tally_sums(opening, layout, sorted, waiting, words);
         write_cells(opening, layout, sorted, waiting);
         waiting = 0, place->base = slice + 1;

@@ -17,6 +17,7 @@ enum { BINARY = 1, WITH_ZEROS = 2 };
 /* Mirrored in blocks/tile_opener.py. Outputs are zeroed, or have room for every row with values of any type. */
 typedef struct {
     int64_t modes, slice_mode, entries, index_bytes, settling, dated_field /* or -1 */;
+    int64_t summed_modes; /* a bit for each whose margins follow from the sums, and need no tally */
     int64_t uses[MAX_FIELDS], mode_fields[MAX_MODES], sizes[MAX_MODES];
     const uint32_t *rows_by_code[MAX_MODES];
 
@@ -24,7 +25,7 @@ typedef struct {
     bool *has_zeros[MAX_MODES]; /* a cell whose rows add up to 0 */
     int64_t *slice_ends;        /* left 0 for a slice without entries */
     uint8_t *indices, *values;
-    int64_t *dated_ones, *dated_rows; /* By code. Rows that all count 1 are among the first alone. */
+    int64_t *dated_ones, *dated_rows; /* By code, or NULL. Rows that all count 1 are among the first alone. */
     double *dated_amounts;
     int64_t *rows_with_equals; /* by piece */
     bool *shares_rows;

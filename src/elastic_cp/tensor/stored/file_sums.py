@@ -1,0 +1,132 @@
+"""A file's rows counted by day, hour and label, so that a fit which takes the whole file need not count them.
+
+Rules:
+- The tables are those that a window of `PLANNED_DAYS` keeps.
+- They count every row, also a void or cancelled one.
+- A file has them only where they take little room. A fit that they do not serve counts the rows itself.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.libraries import address
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.bindings import call
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.stored.columns import QUARTERS_A_DAY, Column, described, each
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Axes, Table, planned
+
+PLANNED_DAYS = 56
+LEAST_ROWS_A_CELL, MOST_SHARE = 4, 0.0125
+"""The share is of the file's bytes."""
+
+Places = dict[str, tuple[int, Array]]
+"""By axis, its column, and the place on it of each of the file's codes. A column's axis has its number."""
+
+
+class _Stored(msgspec.Struct, array_like=True):
+    dated: int
+    tables: list[tuple[Axes, list[int], list[bytes]]]
+    """Each with its shape, and its cells' lowest bytes under zstd, then their next bytes, and so on."""
+
+
+def _places(columns: Sequence[Column], lists: Mapping[int, Labels], dated: int) -> Places:
+    hours = np.divmod(lists[dated].values // (QUARTERS_A_DAY // HOURS_A_DAY), HOURS_A_DAY)
+    times = {
+        axis: (dated, np.unique(own, return_inverse=True)[1]) for axis, own in zip(TIME, hours, strict=True)
+    }
+    return times | {
+        str(at): (at, np.arange(len(own))) for at, own in lists.items() if columns[at].role == "label"
+    }
+
+
+def counted(file: OpenFile, data: Array, dated: int) -> Array | None:
+    """The packed sums of a file, from its bytes up to them."""
+    index, rows = file.index, file.index.tiles["rows"].tolist()
+    places = _places(index.columns, file.lists, dated)
+    sizes = {axis: int(own.max()) + 1 for axis, (_, own) in places.items()}
+    plan = planned(sizes | {DAY: PLANNED_DAYS, HOUR: HOURS_A_DAY}, has_outages=False)
+    if LEAST_ROWS_A_CELL * sum(math.prod(map(sizes.__getitem__, axes)) for axes in plan) > sum(rows):
+        return None
+    by_tile = {}
+    for column, _ in places.values():
+        span = index.span(column, range(len(rows)))
+        parts = zip(span.split(data[span.offset :]), index.parts(column).tolist(), strict=True)
+        by_tile[column] = [described(part, 0, *entry[2:]) for part, entry in parts]
+    stored, carries, found = _Stored(dated, []), np.empty(max(rows), np.uint32), np.zeros(2, np.int64)
+    for axes in plan:
+        shape = [sizes[axis] for axis in axes]
+        offsets = {at: own.astype(np.uint32) for at, own in _offsets(places, axes, shape).items()}
+        low_bytes, cells = np.zeros(math.prod(shape), np.uint8), np.zeros(math.prod(shape), np.uint32)
+        columns = np.array(
+            [[(*its, address(own)) for its in by_tile[at]] for at, own in offsets.items()], np.int64
+        )
+        for tile, size in enumerate(rows):
+            call("counts_add", columns[:, tile], len(columns), size, None, low_bytes, carries, found)
+            np.add.at(cells, carries[: found[1]], np.uint32(256))
+        cells = (cells := cells + low_bytes).astype(np.min_scalar_type(cells.max()))
+        planes = cells.view(np.uint8).reshape(len(cells), -1).T
+        stored.tables.append(
+            (axes, shape, [pa.Codec("zstd", 1).compress(own.tobytes(), asbytes=True) for own in planes])
+        )
+    packed = np.frombuffer(msgspec.msgpack.encode(stored), np.uint8)
+    return packed if len(packed) <= MOST_SHARE * len(data) else None
+
+
+def _offsets(places: Places, axes: Axes, shape: Sequence[int]) -> dict[int, Array]:
+    """By column and code, what it adds to a cell's place in such a table."""
+    found: dict[int, Array] = {}
+    for at, (column, own) in enumerate(map(places.__getitem__, axes)):
+        found[column] = found.get(column, 0) + own.astype(np.int64) * math.prod(shape[at + 1 :])
+    return found
+
+
+def add_file(file: OpenFile, places: Places, tables: Mapping[Axes, Array]) -> bool:
+    """Adds all the file's rows to a job's tables, whose axes have these `places`, if its sums serve."""
+    if file.sums is None or DAY not in places:
+        return False
+    stored = msgspec.msgpack.decode(file.sums.data, type=_Stored)
+    if stored.dated != places[DAY][0]:
+        return False
+    theirs, names, rows = _places(file.index.columns, file.lists, stored.dated), {}, {}
+    for axis, (column, own) in places.items():
+        if (name := axis if axis in TIME else str(column)) in theirs:
+            (moved := np.zeros(theirs[name][1].max() + 1, np.int64))[theirs[name][1]] = own
+            if np.array_equal(moved[theirs[name][1]], own):  # The job's days may begin at another hour.
+                names[axis], rows[axis] = name, moved
+    wanted = {axes: tuple(names.get(axis, "") for axis in axes) for axes in tables}
+    sources = {
+        axes: next((own for own in stored.tables if {*its} <= {*own[0]}), None)
+        for axes, its in wanted.items()
+    }
+    if not all(sources.values()) or len(set(names.values())) < len(names):
+        return False
+    for (axes, cells), (own_axes, shape, planes) in zip(
+        tables.items(), filter(None, sources.values()), strict=True
+    ):
+        plain = (
+            np.frombuffer(pa.Codec("zstd", 1).decompress(own, math.prod(shape), asbytes=True), np.uint8)
+            for own in planes
+        )
+        whole = np.stack(list(plain), axis=1).view(f"u{len(planes)}").reshape(shape)
+        values = Table(own_axes, whole).over(wanted[axes]).values
+        offsets = np.zeros((), np.int64)
+        for axis, size in zip(axes, cells.shape, strict=True):
+            offsets = np.add.outer(offsets * size, rows[axis])
+        np.add.at(cells.reshape(-1), offsets.ravel(), values.astype(cells.dtype).ravel())
+    return True
+
+
+def subtract_rows(cut: Cut, rows: Array, places: Places, tables: Mapping[Axes, Array]) -> None:
+    """Takes some rows of a file that was added out of the tables again."""
+    codes = {column: each(cut.numbers(column, rows), len(rows)) for column, _ in places.values()}
+    found = {axis: own[codes[column]] for axis, (column, own) in places.items()}
+    for axes, cells in tables.items():
+        at = np.ravel_multi_index([found[axis] for axis in axes], cells.shape)
+        np.subtract.at(cells.reshape(-1), at, cells.dtype.type(1))
