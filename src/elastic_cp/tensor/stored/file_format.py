@@ -62,8 +62,6 @@ class Index(msgspec.Struct, frozen=True, dict=True):
     tile_table: bytes
     part_table: bytes
     """In the order of the file."""
-    sums: Span | None = None
-    """As `file_sums.py` packs them."""
 
     @staticmethod
     def decode(data: Array) -> "Index":
@@ -117,6 +115,11 @@ class Index(msgspec.Struct, frozen=True, dict=True):
 
     def span_of_list(self, column: int) -> Span:
         return self.span(len(self.columns), range(column, column + 1))
+
+    @property
+    def sums(self) -> Span | None:
+        """The part after the lists, if there is one. `file_sums.py` packs it."""
+        return span if (span := self.span_of_list(len(self.columns))).sizes else None
 
     @functools.cached_property
     def _parts(self) -> Array:

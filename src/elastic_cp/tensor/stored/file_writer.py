@@ -13,7 +13,7 @@ from elastic_cp.tensor.bindings import fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored import file_sums, long_keys
 from elastic_cp.tensor.stored.columns import FILE, Column, Narrow, Numbers, bits_for, each, pack, range_of
-from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, Span, checksum
+from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, checksum
 from elastic_cp.tensor.stored.file_reader import NO_ROWS, OpenFile
 from elastic_cp.tensor.stored.rows import PackedRows, Rows, prefixes
 
@@ -139,7 +139,8 @@ class FileWriter:
             None if dated is None else file_sums.counted(OpenFile(index, lists, NO_ROWS), data[:size], dated)
         )
         if sums is not None:
-            index = msgspec.structs.replace(index, sums=Span(size, (len(sums),), (checksum(sums),)))
+            entry = np.array([_Part.of(sums).entry], PART).tobytes()
+            index = msgspec.structs.replace(index, part_table=index.part_table + entry)
             append([sums])
         append([end := np.frombuffer(msgspec.msgpack.encode(index), np.uint8)])
         return Written(
