@@ -209,6 +209,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
         return self.dataset_edition or self.reader_edition
 
     @property
+    def dates_by_first_column(self) -> bool:
+        """Whether it is of a stored result whose period and outages went by its first column of dates."""
+        return self.reader_edition < 7
+
+    @property
     def date_order_is_stated(self) -> bool:
         """Only then does it hold for dates with points."""
         return self.date_order is not None and not self.found_date_order

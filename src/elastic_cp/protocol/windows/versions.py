@@ -50,8 +50,11 @@ def window_of(
     options = precedence.options_of_job(
         name, given, dataset.options, read.schema, dataset.before, dataset.salt
     )
-    schema = schemas.for_job(name, read.schema, options)
-    date_column.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
+    if given.dates_by_first_column and (given.unknown or given.dated_by):
+        schema = schemas.for_job(name, read.schema, replace(options, unknown=None))
+    else:
+        schema = schemas.for_job(name, read.schema, options)
+        date_column.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
     if is_fit and date_column.looks_at_unfitted(schema, replace(given, dated_by=options.dated_by)):
         schema = date_column.with_unfitted(schema, read.schema)
     margin = options.day_starts_s != read.options.day_starts_s

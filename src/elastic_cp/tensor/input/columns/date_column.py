@@ -60,7 +60,7 @@ def settled(schema: Schema, options: InputOptions, *, is_later: bool = False) ->
             return replace(schema, dated_by=NO_MODE)
         if column_called(schema, name) or name.lower() in schema.others or "dated_by" not in options.borrowed:
             return dated_by(schema, name)
-    if options.keeps_times or not (is_in_doubt(schema) and _asker(options)):
+    if options.dates_by_first_column or options.keeps_times or not (is_in_doubt(schema) and _asker(options)):
         return schema
     clocked = {mode.source for mode in schema.modes if mode.time_part in CLOCK_PARTS}
     if is_later and schema.dated_mode and clocked == {schema.dated_mode.source}:
@@ -128,6 +128,8 @@ def other_times(schema: Schema) -> list[Mode]:
 def of_job(schema: Schema, columns: Schema, options: InputOptions) -> Schema:
     """A job on a dataset with these `columns` may be dated by one that is none of its modes."""
     if not options.dated_by:
+        if options.dates_by_first_column:
+            return schema
         among = schema if schema.dated_mode else columns
         require_one(among, replace(options, since=None, until=None))
         rivals = dated_columns(among).values() if is_in_doubt(among) and _asker(options) else ()
