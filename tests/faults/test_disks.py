@@ -65,7 +65,8 @@ def test_with_every_holder_of_a_shard_lost_a_job_stalls_and_never_answers(tmp_pa
             # The newest version on disk may not be committed, so the shard goes from all versions.
             copies = [path for folder in folders for path in folder.glob(f"files/{job}/*-version/0")]
             aside = {path: path.read_bytes() for path in copies}
-            for path in copies:
+            # The logs have copies too, from which a start would mend them.
+            for path in (*copies, *(log for folder in folders for log in folder.glob("files/.write-log"))):
                 path.unlink()
             s.release()
         with s.bed.noted("every holder lost", lost=job):

@@ -209,6 +209,8 @@ class Allocation:
         """By job and host: the memory that a job has left its blocks in, without a place in the line."""
         self._freed = Signal()
         self._turns = Turns()
+        self._in_order = -1, list[Member]()
+        """A generation of the membership, and its usable nodes by copyset."""
         self._loan_ends: dict[str, asyncio.TimerHandle] = {}
         self._crowds: list[tuple[float, int]] = []
         """When a job lately started beside others, and how many nodes the small ones then kept busy."""
@@ -365,11 +367,15 @@ class Allocation:
         if claim.is_tiny and not claim.record.layout:  # Its search has `KEPT` trials at least.
             wanted = max(1, min(KEPT, (most - len(small_jobs)) // (1 + is_crowded)))
 
-        in_order = placement.by_copyset(everyone.members, self._members.known())
+        if self._in_order[0] != self._members.generation:
+            self._in_order = (
+                self._members.generation,
+                placement.by_copyset(everyone.members, self._members.known()),
+            )
         alike = [each for each in small if are_alike(each.rows, claim.rows)]
         own = _jobs_by_node([each for each in alike if each.ticket.party == claim.ticket.party])
         full = {node for node, jobs in _jobs_by_node(alike).items() if not has_place(own[node], jobs)}
-        ranked = _ranked(claim, in_order, small_jobs, taken, serving, full)
+        ranked = _ranked(claim, self._in_order[1], small_jobs, taken, serving, full)
         ranked.sort(key=passed_over.__contains__)
         ranked.sort(key=self.silent(claim).__contains__)
         workers = [node for node in ranked if node.works][: min(most, max(len(claim.workers), wanted))]

@@ -34,6 +34,7 @@ class Turn:
     def __init__(self, cluster: Cluster, claim: Claim, writer: JobWriter) -> None:
         self._cluster, self._claim, self._writer = cluster, claim, writer
         self.blind = Blind()
+        self._taken_in = -1
         self._has_extra_readers = False
         """The job has stalled without the nodes that are drained or set aside, which may have input."""
 
@@ -119,7 +120,8 @@ class Turn:
         usable = self._cluster.members.usable()
         if len({node.machine for node in usable}) < 2 and not (self._claim.share or self._has_extra_readers):
             return Share.of_all(usable)  # It stalls on these, and takes no turn from a job that just has.
-        while share := allocation.take(self._claim):
+        while share := self._just_taken() or allocation.take(self._claim):
+            self._taken_in = self._cluster.members.generation
             workers = tuple(node.id for node in share.workers)
             machines = tuple(sorted({node.machine for node in share.members}))
             if (workers, machines) == (writer.record.workers, writer.record.machines):
@@ -133,6 +135,11 @@ class Turn:
                 async with allocation.in_turn:
                     await writer.write(change)
         return share
+
+    def _just_taken(self) -> Share | None:
+        """A tiny job's share, while the nodes are the same. A choice goes through them all."""
+        is_current = self._writer.deferral.lasts and self._taken_in == self._cluster.members.generation
+        return self._claim.share if is_current else None
 
     async def queue(self) -> Share:
         writer = self._writer
