@@ -40,7 +40,7 @@ class Scanner:
             most = min(CELLS_A_ROW * sum(own.tiles.rows for own in located), MOST_CELLS)
             if memory_bytes and counter.cells > max(FEW_CELLS, min(most, memory_bytes / BYTES_A_CELL)):
                 return None
-            await self._each(located, files, ALL_HASHES, counter.add)
+            await self._each(located, files, ALL_HASHES, counter.add, has_heads=counter.needs_heads)
         return await self.threads.compute(counter.finish)
 
     async def read(
@@ -69,6 +69,8 @@ class Scanner:
         files: Sequence[OpenFile],
         hashes: range,
         add: Callable[[int, Iterator[Cut]], None],
+        *,
+        has_heads: bool = True,
     ) -> None:
         """Each portion is read while the one before it is added."""
         (low, high), most_rows, due = (
@@ -91,5 +93,5 @@ class Scanner:
         portions = await read(0)
         for at, (file, step) in enumerate(due):
             self.on_share_done(at / len(due))
-            adding = self.threads.compute(partial(add, file, portions[0].cuts(*step)))
+            adding = self.threads.compute(partial(add, file, portions[0].cuts(*step, has_heads=has_heads)))
             _, portions = await both(adding, read(at + 1))

@@ -8,6 +8,7 @@ import numpy as np
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
+from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Mode
@@ -49,16 +50,30 @@ class CellCounter:
         self._low_bytes: Array | None = None
         self._carries: list[Array] = []
 
+    @property
+    def needs_heads(self) -> bool:
+        """Whether the long column's labels may leave rows out, or are counted for a filter."""
+        question = self._window.question
+        is_a_mode = None in map(question.column_of, question.schema.modes)
+        return (
+            is_a_mode
+            or None in question.sifted
+            or any(map(filtered_users.is_counted, question.options.where))
+        )
+
     def add(self, file: int, cuts: Iterable[Cut]) -> None:
         if self._low_bytes is None:
             self._low_bytes = fresh_bytes(self.cells + 1, huge=True)
-        offsets, found = self._offsets_of(file), np.zeros(2, np.int64)
+        offsets, found, carries = self._offsets_of(file), np.zeros(2, np.int64), np.empty(0, np.uint32)
+        tables = {column: address(own) for column, own in offsets.items()}
         for cut in cuts:
-            columns = np.array([(*cut.packed[at], address(own)) for at, own in offsets.items()], np.int64)
-            (is_kept, live), carries = self._window.marks(file, cut), np.empty(cut.size, np.uint32)
+            columns = np.array([(*cut.packed[at], own) for at, own in tables.items()], np.int64)
+            is_kept, live = self._window.marks(file, cut)
+            carries = carries if len(carries) >= cut.size else np.empty(2 * cut.size, np.uint32)
             call("counts_add", columns, len(columns), cut.size, is_kept, self._low_bytes, carries, found)
-            self._carries.append(carries[: found[1]].copy())
-            self._window.count(live, int(found[0]))
+            counted, carried = found.tolist()
+            self._carries.append(carries[:carried].copy())
+            self._window.count(live, counted)
 
     def finish(self) -> CellCounts:
         counts = np.zeros(self.cells, np.uint8) if self._low_bytes is None else self._low_bytes[: self.cells]

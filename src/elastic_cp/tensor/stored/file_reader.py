@@ -104,8 +104,9 @@ class Portion:
         """Those of the cuts, which need nothing that was spilled."""
         return (heads for heads, *_ in self._places(low, high))
 
-    def cuts(self, low: int, high: int) -> Iterator[Cut]:
-        for heads, tile, start, size in self._places(low, high):
+    def cuts(self, low: int, high: int, *, has_heads: bool = True) -> Iterator[Cut]:
+        """Without `has_heads`, those of whole tiles have no labels or lengths, which saves unpacking them."""
+        for heads, tile, start, size in self._places(low, high, has_heads):
             parts = {column: own[tile] for column, own in self._sections.items() if column != HEADS}
             packed = {at: described(own, start, *self._parts[at][tile][2:]) for at, own in parts.items()}
             keys = None
@@ -115,13 +116,13 @@ class Portion:
             value_type, is_live = self._entries[tile][-1], self._live(first_row, size)
             yield Cut(*heads, size, first_row, value_type, packed, parts, is_live, keys)
 
-    def _places(self, low: int, high: int) -> Iterator[tuple[Heads, int, int, int]]:
+    def _places(self, low: int, high: int, has_heads: bool = True) -> Iterator[tuple[Heads, int, int, int]]:
         """Each cut's heads and tile, its first row there, and its size."""
         for tile, (first_hash, last_hash, rows, _) in enumerate(self._entries):
             if last_hash < low or first_hash >= high:
                 continue
             if low <= first_hash and last_hash < high:
-                yield self._heads(tile), tile, 0, rows
+                yield self._heads(tile) if has_heads else Heads(Labels(NO_ROWS), NO_ROWS), tile, 0, rows
                 continue
             if self._split is None or self._split[0] != tile:
                 heads = self._heads(tile)
