@@ -20,7 +20,10 @@ def test_it_finds_what_was_written_and_calls_any_damage_damage(tmp_path):
 
     async def write():
         async with connect(cluster.config) as (_, ledger):
-            return {await ledger.swap(key, 0, value): key for key, value in values.items()}
+            keys = {await ledger.swap(key, 0, value): key for key, value in values.items()}
+            await ledger.commit({"a": 0}, {"a": b"", "jobs/b": b""})
+            await ledger.commit({"c": 0}, {"c": b"", "jobs/b": None})
+            return keys
 
     with Machines(tmp_path, count=1, ledgers=1, nodes=0) as cluster:
         keys = uvloop.run(write())
@@ -29,7 +32,9 @@ def test_it_finds_what_was_written_and_calls_any_damage_damage(tmp_path):
     database, log = etcd_database.read(folder, checks_every_page=True), etcd_log.read(folder)
     assert len(values) < database.applied <= log.end.entry
     assert [(seat.id, seat.is_learner) for seat in database.seats] == [(log.member, False)]
-    written = {revision: (f"/{key}".encode(), zlib.crc32(values[key])) for revision, key in keys.items()}
+    written = {(revision, f"/{key}".encode()): zlib.crc32(values[key]) for revision, key in keys.items()}
+    at = max(keys) + 1
+    written |= {(at, b"/a"): 0, (at, b"/jobs/b"): 0, (at + 1, b"/c"): 0, (at + 1, b"/jobs/b"): None}
     assert etcd_database.writes(folder) == written
 
     refused = 0

@@ -10,7 +10,7 @@ import uvloop
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.ledger import etcd_ledger
-from elastic_cp.protocol.core.ports import Entry
+from elastic_cp.protocol.core.ports import PRESENT, Entry
 from tests.cluster.echo import ENTRY
 from tests.cluster.machines import Machines
 
@@ -58,6 +58,39 @@ def test_random_operations_match_a_dictionary(config, monkeypatch):
                 k: e.revision for k, e in model.items() if k.startswith(key)
             }
         assert model.items() <= (await ledger.scan("")).items()
+
+    with_ledger(config, work)
+
+
+def test_random_transactions_match_a_dictionary(config):
+    rng = random.Random(2)
+
+    async def work(ledger):
+        keys, model = [f"jobs/t{job}{run}" for job in range(40) for run in ("", "/0", "/1", "0")], {}
+        for _ in range(150):
+            revisions = {key: model[key].revision if key in model else 0 for key in ("jobs/t", *keys[:9])}
+            named = ["jobs/t", *rng.sample(keys[:9], 2)]
+            expected = {
+                key: rng.choice([revisions[key]] * 8 + [0, 1, PRESENT][: 3 - (key == "jobs/t")])
+                for key in named
+            }
+            values = {key: rng.randbytes(rng.randrange(3)) for key in ["jobs/t", *rng.sample(keys[4:9], 2)]}
+            removed = rng.choice([None] * 5 + [keys[0], keys[0] + "/"])
+            written = await ledger.commit(expected, values | ({removed: None} if removed else {}))
+            assert bool(written) == all(
+                revisions[key] > 0 if own == PRESENT else revisions[key] == own
+                for key, own in expected.items()
+            )
+            found = await ledger.scan("jobs/t")
+            if written:
+                assert written == {k: found[k].revision for k in values if expected.get(k, PRESENT) >= 0}
+                assert all(found[key].revision > revisions[key] for key in values)
+                model |= {key: Entry(value, found[key].revision) for key, value in values.items()}
+                if removed:
+                    for key in keys[1:3] if removed.endswith("/") else [removed]:
+                        model.pop(key, None)
+                    del keys[:4]
+            assert found == model
 
     with_ledger(config, work)
 

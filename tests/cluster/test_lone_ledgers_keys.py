@@ -4,12 +4,31 @@ import json
 
 import pytest
 
+from elastic_cp.cluster.ledger import etcd_database, key_checksum
 from elastic_cp.protocol.core.ports import Entry
 from tests.cluster.machines import Machines
 from tests.cluster.mounting import type_the_command
 from tests.cluster.test_damage_while_running import VALUE, asking
 from tests.cluster.test_ledger_disks import start
 from tests.cluster.waiting import eventually
+
+
+def test_a_removed_key_is_no_damage_and_a_renamed_one_of_a_job_is(tmp_path):
+    def check():
+        return asking(cluster, 0, lambda ledger: key_checksum.check_and_extend(folder, ledger))
+
+    with Machines(tmp_path, 1, ledgers=1, nodes=0) as cluster:
+        folder, keys = cluster[0].data_dir / "etcd", ("a", "jobs/gone", "inputs/gone/0", "jobs/kept")
+        asking(cluster, 0, lambda ledger: ledger.commit({"a": 0}, dict.fromkeys(keys, VALUE)))
+        assert check()
+        removal = {"b": VALUE, "jobs/gone": None, "inputs/gone/": None}
+        asking(cluster, 0, lambda ledger: ledger.commit({"b": 0}, removal))
+        assert check() and check()
+        cluster[0].stop()
+    key_checksum.check_at_rest(folder)
+    (database := folder / "member/snap/db").write_bytes(database.read_bytes().replace(b"/kept", b"/kEpt"))
+    with pytest.raises(etcd_database.Damaged):
+        key_checksum.check_at_rest(folder)
 
 
 @pytest.mark.parametrize("is_new", [False, True])

@@ -91,7 +91,7 @@ from elastic_cp.cluster.ledger import etcd_log
 etcd_log.has_write = lambda *_: False
 """
 
-SOUND, WRONG = {2: (b"/a", 1), 3: (b"/b", 1)}, {2: (b"/A", 1), 3: (b"/b", 1)}
+SOUND, WRONG = {(2, b"/a"): 1, (3, b"/b"): 1}, {(2, b"/A"): 1, (3, b"/b"): 1}
 
 
 @pytest.mark.parametrize(
@@ -119,19 +119,33 @@ def test_a_third_database_decides_where_no_log_can(monkeypatch, tmp_path, mine, 
 def test_lags_and_dropped_values_are_no_difference_and_a_wrong_last_write_is(seed):
     draw = random.Random(seed)
 
+    def transactions():
+        """Each writes a lasting key, and may write or remove a job's."""
+        jobs = [b"/jobs/%d" % number for number in range(9)]
+        for _ in range(30):
+            job, value = draw.choice(jobs[:3]), draw.choice([0, 1, 2, 3, None] if len(jobs) > 3 else [0, 1])
+            if value is None:
+                jobs.remove(job)
+            yield {b"/%d" % draw.randrange(6): draw.randrange(3)} | ({job: value} if value != 0 else {})
+
     def member(history, end):
-        dropped_below, last = draw.randint(0, end), {key: at for at, (key, _) in enumerate(history[:end])}
-        kept = {at for at in last.values()} | set(range(dropped_below, end))
-        return {at + 2: history[at] for at in kept}
+        dropped_below = draw.randint(0, end)
+        last = {key: at for at, written in enumerate(history[:end]) for key in written}
+        return {
+            (at + 2, key): value
+            for at, written in enumerate(history[:end])
+            for key, value in written.items()
+            if at >= dropped_below or (at == last[key] and value is not None)
+        }
 
     for _ in range(200):
-        history = [(b"/%d" % draw.randrange(6), draw.randrange(3)) for _ in range(30)]
+        history = list(transactions())
         whole, lagging = member(history, 30), member(history, draw.randint(0, 30))
         assert not source_checks.differences(whole, lagging) and not source_checks.differences(lagging, whole)
-        key, value = whole[
-            at := draw.choice(list({key: at for at, (key, _) in sorted(whole.items())}.values()))
-        ]
-        wrong = whole | {at: draw.choice([(key + b"!", value), (key, value + 1)])}
+        last = {key: at for at, key in sorted(whole)}
+        at, key = write = draw.choice([(at, key) for key, at in last.items() if whole[at, key] is not None])
+        wrong = {each: value for each, value in whole.items() if each != write}
+        wrong |= draw.choice([{(at, key + b"!"): whole[write]}, {write: whole[write] + 1}])
         assert at in source_checks.differences(wrong, member(history, 30))
 
 

@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 from elastic_cp.cluster.ledger import etcd_database
-from elastic_cp.cluster.ledger.etcd_ledger import PAGE_KEYS, PAGE_VALUES, EtcdLedger
+from elastic_cp.cluster.ledger.etcd_ledger import PAGE_KEYS, PAGE_VALUES, EtcdLedger, is_removable
 from elastic_cp.cluster.ledger.ledger_peers import LedgerPeers
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.tasks import every
@@ -25,17 +25,18 @@ async def differs_at_rest(folder: Path, peers: LedgerPeers, serving: Iterable[st
         mine = await asyncio.to_thread(etcd_database.writes, folder)
     except (etcd_database.Damaged, OSError):
         return True
-    latest, has_compared = max(mine, default=0), False
+    latest, has_compared = etcd_database.last_revision(mine), False
     for name in serving:
         try:
             async with peers.ledger([name]) as ledger:
                 entries = await ledger.scan("")
         except LedgerUnavailable:
             continue
-        theirs = {e.revision: (b"/" + key.encode(), zlib.crc32(e.value)) for key, e in entries.items()}
-        # No key is ever removed, and a key's last write is never dropped.
-        if {key for key, _ in mine.values()} <= {key for key, _ in theirs.values()} and all(
-            mine.get(revision) == write for revision, write in theirs.items() if revision <= latest
+        theirs = {(e.revision, b"/" + key.encode()): zlib.crc32(e.value) for key, e in entries.items()}
+        # A key's last write is never dropped. A damaged name of a removable key shows as the lack of that.
+        lasting = {key for _, key in mine if not is_removable(key)}
+        if lasting <= {key for _, key in theirs} and all(
+            mine.get(write) == checksum for write, checksum in theirs.items() if write[0] <= latest
         ):
             return False
         has_compared = True

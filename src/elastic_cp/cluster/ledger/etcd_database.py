@@ -23,8 +23,11 @@ _BRANCH, _LEAF = 1, 2
 _MAGIC = 0xED0CDAED
 _BUCKET_HEAD_BYTES = 16
 
-Writes = dict[int, tuple[bytes, int]]
-"""By revision, the key that was written and its value's CRC-32."""
+_REVISION_BYTES = 17
+"""A removal's has one more."""
+
+Writes = dict[tuple[int, bytes], int | None]
+"""By revision and key, the CRC-32 of the value that was written. None is a removal."""
 Creations = set[tuple[int, bytes]]
 """Each key, after the revision that created it."""
 
@@ -76,22 +79,32 @@ def _seats(members: Iterable[bytes], configuration: bytes) -> tuple[Seat, ...]:
 
 
 def writes(folder: Path) -> Writes:
-    return {revision: (key, zlib.crc32(value)) for revision, key, value in records(folder)}
+    return {(at, key): None if value is None else zlib.crc32(value) for at, _, key, value in _fields(folder)}
+
+
+def last_revision(writes: Writes) -> int:
+    return max((at for at, _ in writes), default=0)
 
 
 def records(folder: Path) -> Iterator[tuple[int, bytes, bytes]]:
     """Each write's revision, key and value. For a database that `read` accepts."""
-    for integers, strings in _fields(folder):
-        yield integers[3], strings.get(1, b""), strings.get(5, b"")
+    return ((at, key, value) for at, _, key, value in _fields(folder) if value is not None)
 
 
 def creations(folder: Path) -> tuple[Creations, int]:
-    """And the last revision."""
-    found = [(integers[3], integers.get(2, 0), strings.get(1, b"")) for integers, strings in _fields(folder)]
-    return {(created, key) for _, created, key in found}, max(found, default=(0,))[0]
+    """Those of the keys that are not removed, and the last revision."""
+    found, last = Creations(), 0
+    removed: set[bytes] = set()
+    for at, created, key, value in _fields(folder):
+        last = at
+        found.add((created, key))
+        if value is None:
+            removed.add(key)
+    return {(created, key) for created, key in found if key not in removed}, last
 
 
-def _fields(folder: Path) -> Iterator[tuple[dict[int, int], dict[int, bytes]]]:
+def _fields(folder: Path) -> Iterator[tuple[int, int, bytes, bytes | None]]:
+    """Each write's revision, the one that created its key, the key, and the value unless it is a removal."""
     path = folder / "member/snap/db"
     if path.exists() and path.stat().st_size:
         with open(path, "rb") as file:
@@ -101,9 +114,10 @@ def _fields(folder: Path) -> Iterator[tuple[dict[int, int], dict[int, bytes]]]:
                     integers, strings = protobuf.fields(record)
                 except IndexError as error:
                     raise Damaged("a record has no end") from error
-                if integers.get(3) != int.from_bytes(revision[:8], "big"):
+                at, is_removal = int.from_bytes(revision[:8], "big"), len(revision) > _REVISION_BYTES
+                if integers.get(3, 0) != (0 if is_removal else at):
                     raise Damaged("a record lies under another's revision")
-                yield integers, strings
+                yield at, integers.get(2, 0), strings.get(1, b""), None if is_removal else strings.get(5, b"")
 
 
 class _Tree:

@@ -1,13 +1,13 @@
 """The ledger of real machines: etcd."""
 
 import ssl
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from elastic_cp.cluster.ledger.agreement import Agreement, Page
 from elastic_cp.cluster.ledger.gateway import AnswerTooLarge, Gateway
 from elastic_cp.protocol.core import distance
-from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
+from elastic_cp.protocol.core.ports import PRESENT, REMOVABLE, Entry, Ledger, LedgerUnavailable
 
 PAGE_KEYS = 1024
 PAGE_VALUES = 16
@@ -45,21 +45,34 @@ class EtcdLedger:
         return {key: entry.revision for key, entry in entries.items()}
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        """Repeating a swap is safe, since at most one of the attempts can find the revision unchanged."""
-        unchanged = {"key": _stored(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-        put = {"request_put": {"key": _stored(key), "value": value}}
+        written = await self.commit({key: revision}, {key: value})
+        return written[key] if written else None
+
+    async def commit(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
+        """Repeating it is safe, since at most one of the attempts can find the revisions unchanged.
+
+        A second member vouches for one of the written keys, and so for the whole transaction.
+        """
+        swapped = {k: own for k, own in values.items() if own is not None and expected.get(k, PRESENT) >= 0}
+        key, value = next(iter(swapped.items()))
         keys = {"key": _stored(key)}
-        request = {"compare": [unchanged], "success": [put], "failure": [{"request_range": keys}]}
+        request = {
+            "compare": [_comparison(*each) for each in expected.items()],
+            "success": [_operation(*each) for each in values.items()],
+            "failure": [{"request_range": keys}],
+        }
         answer = await self.gateway.ask("kv/txn", request, is_refusal=lambda body: not body.get("succeeded"))
         if answer.body.get("succeeded"):
             await self._agreement.confirm(answer, keys, Page({_stored(key): Entry(value, answer.revision)}))
-            return answer.revision
+            return dict.fromkeys(swapped, answer.revision)
         if answer.in_doubt:
             raise LedgerUnavailable(f"the ledger's answer to a write of {key} was lost; it may have landed")
         found = Page.in_transaction(answer)
         await self._agreement.confirm(answer, keys, found)
         # A member that has missed a write refuses the next, for a state that the others have left behind.
-        is_past = any(entry.revision > revision for entry in found.entries.values())
+        is_past = any(entry.revision > expected[key] for entry in found.entries.values())
         if not is_past and await self._agreement.read(keys) != found:
             self.gateway.pass_over(answer.member)
             raise LedgerUnavailable(f"one member refused a write of {key}; it may have landed")
@@ -69,8 +82,7 @@ class EtcdLedger:
         await self.gateway.close()
 
     async def _pages(self, prefix: str, limit: int, options: dict[str, Any]) -> dict[str, Entry]:
-        # No UTF-8 text contains the byte FF, so it sorts after every key with the prefix.
-        start, end = _stored(prefix), _stored(prefix) + b"\xff"
+        start, end = _stored(prefix), _end_of(prefix)
         found: dict[str, Entry] = {}
         while True:
             try:
@@ -96,6 +108,22 @@ async def serves(ledger: Ledger) -> bool:
     return True
 
 
+def is_removable(stored_key: bytes) -> bool:
+    return stored_key.startswith(tuple(map(_stored, REMOVABLE)))
+
+
+def _comparison(key: str, revision: int) -> dict[str, Any]:
+    result = "GREATER" if revision == PRESENT else "EQUAL"
+    return {"key": _stored(key), "target": "MOD", "result": result, "mod_revision": max(0, revision)}
+
+
+def _operation(key: str, value: bytes | None) -> dict[str, Any]:
+    if value is not None:
+        return {"request_put": {"key": _stored(key), "value": value}}
+    end = {"range_end": _end_of(key)} if key.endswith("/") else {}
+    return {"request_delete_range": {"key": _stored(key), **end}}
+
+
 def _entries(page: Page, prefix: str) -> dict[str, Entry]:
     """A running member finds a record by the key in its memory, and returns the key on its disk."""
     if not all(key.startswith(_stored(prefix)) for key in page.entries):
@@ -106,3 +134,8 @@ def _entries(page: Page, prefix: str) -> dict[str, Entry]:
 def _stored(key: str) -> bytes:
     """etcd refuses an empty key, which a scan of everything would start from."""
     return b"/" + key.encode()
+
+
+def _end_of(prefix: str) -> bytes:
+    """No UTF-8 text contains the byte FF, so this sorts after every key with the prefix."""
+    return _stored(prefix) + b"\xff"

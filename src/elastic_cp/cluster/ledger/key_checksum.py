@@ -1,8 +1,8 @@
 """Finds a damaged key in the database of a lone member, which has no peer to compare with.
 
-Values have checksums of their own, but a damaged key just reads as absent. No key is ever removed, so the
-keys that were created up to a revision never change. Their checksum lies beside the database, and each later
-key must be in the log.
+Values have checksums of their own, but a damaged key just reads as absent. So a checksum of the keys that
+were created up to a revision lies beside the database, with the names of those that may be removed. Each key
+that has come or gone since must be in the log.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ import msgspec
 
 from elastic_cp.cluster.ledger import database_comparison, etcd_database, etcd_log
 from elastic_cp.cluster.ledger.etcd_database import Creations
-from elastic_cp.cluster.ledger.etcd_ledger import PAGE_VALUES, EtcdLedger
+from elastic_cp.cluster.ledger.etcd_ledger import PAGE_VALUES, EtcdLedger, is_removable
 from elastic_cp.cluster.storage import files, json_files
 
 FORMAT = 1
@@ -29,6 +29,7 @@ class KeyChecksum(msgspec.Struct, frozen=True):
     checksum: str
     log_file: str
     """Later keys were created in this file of the log, or in a later one."""
+    removable: tuple[tuple[int, bytes], ...] = ()
 
 
 def check_at_rest(folder: Path) -> None:
@@ -59,7 +60,11 @@ async def check_and_extend(folder: Path, member: EtcdLedger) -> bool:
     def judge() -> bool:
         if known and not _are_sound(folder, known, keys):
             return False
-        extended = KeyChecksum(FORMAT, max(keys, default=(0,))[0], _checksum(keys, revision), log_file)
+        removable = tuple(sorted(each for each in keys if is_removable(each[1])))
+        last = max([known.revision if known else 0, *(created for created, _ in keys)])
+        if known and not keys.issuperset(known.removable):
+            last = revision  # A database that lags behind a removal still has the key.
+        extended = KeyChecksum(FORMAT, last, _checksum(keys, revision), log_file, removable)
         if extended != known:
             with contextlib.suppress(OSError):
                 files.write_durably(folder / PATH, json_files.encode(extended))
@@ -70,8 +75,11 @@ async def check_and_extend(folder: Path, member: EtcdLedger) -> bool:
 
 def _are_sound(folder: Path, known: KeyChecksum, keys: Creations) -> bool:
     later = [key for created, key in keys if created > known.revision]
-    is_as_known = _checksum(keys, known.revision) == known.checksum
-    return is_as_known and not etcd_log.lacks_a_key(folder, known.log_file, later)
+    gone = set(known.removable) - keys
+    is_as_known = _checksum(keys | gone, known.revision) == known.checksum
+    # A job's inputs are removed by their prefix.
+    named = [key.rpartition(b"/")[0] + b"/" if key.count(b"/") > 2 else key for _, key in gone]
+    return is_as_known and not etcd_log.lacks_a_key(folder, known.log_file, [*later, *named])
 
 
 def _checksum(keys: Creations, revision: int) -> str:

@@ -14,8 +14,8 @@ from pathlib import Path
 
 from elastic_cp.cluster.ledger import etcd_database, etcd_log
 from elastic_cp.cluster.ledger.database_comparison import own_copy
-from elastic_cp.cluster.ledger.etcd_database import Writes
-from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
+from elastic_cp.cluster.ledger.etcd_database import Writes, last_revision
+from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger, is_removable
 from elastic_cp.cluster.ledger.ledger_peers import AskAllLogged, AskLogged, AskWrites, LedgerPeers
 from elastic_cp.cluster.ledger.lineages import Reports
 from elastic_cp.protocol.core.ports import LedgerUnavailable
@@ -59,8 +59,9 @@ async def is_safe_to_join(peers: LedgerPeers, serving: Reports) -> bool:
     """
 
     async def logged(name: str, revisions: tuple[int, ...]) -> bool | None:
-        found = tuple(held[name][each] for each in revisions if each in held[name])
-        return len(found) == len(revisions) and await peers.ask(name, AskAllLogged(found))
+        found = {write: value for write, value in held[name].items() if write[0] in revisions}
+        asked = AskAllLogged(tuple((key, value) for (_, key), value in found.items()))
+        return {at for at, _ in found} == set(revisions) and await peers.ask(name, asked)
 
     names = [name for name, each in serving.items() if not each.standing.is_learner]
     if len(names) < 2:
@@ -75,9 +76,8 @@ async def is_safe_to_join(peers: LedgerPeers, serving: Reports) -> bool:
             held = {name: await _contents(member, revision) for name, member in members.items()}
         except LedgerUnavailable:
             return True
-        writes = {
-            name: {at: (key, zlib.crc32(value)) for at, (key, value) in each.items()}
-            for name, each in held.items()
+        writes: dict[str, Writes] = {
+            name: {write: zlib.crc32(value) for write, value in each.items()} for name, each in held.items()
         }
         sound = [name for name in names if await _judge(name, writes, _unequal, logged) is Verdict.SOUND]
         states = dict(zip(names, asked, strict=True))
@@ -88,8 +88,8 @@ async def is_safe_to_join(peers: LedgerPeers, serving: Reports) -> bool:
     return bool(sound)
 
 
-async def _contents(member: EtcdLedger, revision: int) -> dict[int, tuple[bytes, bytes]]:
-    return {at: (key, value) async for at, key, value in own_copy(member, revision, with_values=True)}
+async def _contents(member: EtcdLedger, revision: int) -> dict[tuple[int, bytes], bytes]:
+    return {(at, key): value async for at, key, value in own_copy(member, revision, with_values=True)}
 
 
 async def _judge(
@@ -107,33 +107,43 @@ async def _judge(
             return Verdict.UNHEARD
         lead = in_own_log - in_their_log
         for third in (writes[each] for each in writes.keys() - {who, name}):
-            if max(third, default=0) >= revisions[-1]:
-                lead += all(third.get(each) == writes[who].get(each) for each in revisions)
-                lead -= all(third.get(each) == writes[name].get(each) for each in revisions)
+            if last_revision(third) >= revisions[-1]:
+                theirs, mine, other = (_at(each, revisions) for each in (third, writes[who], writes[name]))
+                lead += (theirs == mine) - (theirs == other)
         return Verdict.SOUND if lead > 0 else Verdict.DAMAGED if lead else Verdict.TIED
 
     return max(await every(map(against, writes.keys() - {who})))
 
 
 def differences(one: Writes, other: Writes) -> list[int]:
-    """The revisions that neither a lag nor the dropping of overwritten values explains."""
+    """The revisions that neither a lag nor the dropping of overwritten values and removed keys explains."""
     found = set()
     for this, that in ((one, other), (other, one)):
-        end, their_last = max(that, default=0), _last_revisions(that)
+        end, their_last = last_revision(that), _last_revisions(that)
+        lags = last_revision(this) < end
         for key, revision in _last_revisions(this).items():
-            is_dropped = revision not in that and their_last.get(key, 0) > revision
-            if revision <= end and not is_dropped and that.get(revision) != this[revision]:
+            write = revision, key
+            may_be_gone = is_removable(key) and (lags or this[write] is None)
+            is_dropped = write not in that and (
+                their_last[key] > revision if key in their_last else may_be_gone
+            )
+            if revision <= end and not is_dropped and that.get(write, -1) != this[write]:
                 found.add(revision)
     return sorted(found)
 
 
 def _unequal(one: Writes, other: Writes) -> list[int]:
     """Read at one revision, two members have the same."""
-    return sorted({revision for revision, _ in one.items() ^ other.items()})
+    return sorted({revision for (revision, _), _ in one.items() ^ other.items()})
 
 
 def _last_revisions(writes: Writes) -> dict[bytes, int]:
-    return {writes[revision][0]: revision for revision in sorted(writes)}
+    return {key: revision for revision, key in sorted(writes)}
+
+
+def _at(writes: Writes, revisions: Iterable[int]) -> Writes:
+    wanted = set(revisions)
+    return {write: checksum for write, checksum in writes.items() if write[0] in wanted}
 
 
 def readable_writes(folder: Path) -> Writes:
@@ -147,10 +157,10 @@ def readable_writes(folder: Path) -> Writes:
 def is_logged(folder: Path, revisions: tuple[int, ...]) -> bool:
     """Whether the database has a write at each, and the log has that write too."""
     try:
-        found = [(key, value) for at, key, value in etcd_database.records(folder) if at in revisions]
+        found = [each for each in etcd_database.records(folder) if each[0] in revisions]
     except (etcd_database.Damaged, OSError):
         return False
-    return len(found) == len(revisions) and are_all_logged(folder, found)
+    return {at for at, _, _ in found} == set(revisions) and are_all_logged(folder, (own[1:] for own in found))
 
 
 def are_all_logged(folder: Path, writes: Iterable[tuple[bytes, bytes]]) -> bool:

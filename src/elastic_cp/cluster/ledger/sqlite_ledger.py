@@ -10,6 +10,7 @@ Only a write can delete a job, and so make room on a full disk. A file keeps roo
 
 import asyncio
 import contextlib
+import itertools
 import os
 import shutil
 import sqlite3
@@ -21,17 +22,36 @@ from typing import TypeVar
 from elastic_cp.cluster.ledger import sqlite_files
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.ports import PRESENT, Entry, LedgerUnavailable
 
 T = TypeVar("T")
 
 BUSY_S = 10.0
 CHECKPOINT_PAGES = 1000
+REMEMBERED_KEYS = 10_000
 KEPT_LOG_BYTES = 16 << 20
 """The log grows for as long as a reader is paused, and by default never shrinks again."""
 RESERVE_BYTES = 8 << 20
 """Twice CHECKPOINT_PAGES, after which the log is reused."""
 _HAS_PREFIX = "key >= ? AND substr(key, 1, length(?)) = ?"
+_WRITES = """
+PRAGMA temp_store = MEMORY;
+CREATE TEMP VIEW writes (key, value) AS SELECT NULL, NULL;
+CREATE TEMP TRIGGER write INSTEAD OF INSERT ON writes BEGIN
+    DELETE FROM entries WHERE NEW.value IS NULL AND key = NEW.key;
+    DELETE FROM entries WHERE NEW.value IS NULL AND substr(NEW.key, -1) = '/'
+        AND key >= NEW.key AND key < substr(NEW.key, 1, length(NEW.key) - 1) || '0';
+    UPDATE entries SET revision = revision + 1, value = NEW.value WHERE key = NEW.key;
+    INSERT OR IGNORE INTO entries SELECT NEW.key, 1, NEW.value WHERE NEW.value IS NOT NULL;
+END
+"""
+"""Lets one statement write and remove many keys. The character after the slash is `0`."""
+_COMMIT = """
+INSERT INTO writes SELECT * FROM (VALUES {}) WHERE NOT EXISTS (
+    SELECT 1 FROM (VALUES {}) AS expected LEFT JOIN entries ON key = expected.column1
+    WHERE CASE WHEN column2 < 0 THEN revision IS NULL ELSE coalesce(revision, 0) != column2 END
+)
+"""
 
 
 def create(path: Path) -> None:
@@ -96,7 +116,12 @@ class SqliteLedger:
         return {key: entry.revision for key, entry in entries.items()}
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        return await self._off_loop(lambda: self._swap(key, revision, value))
+        return revision + 1 if await self.commit({key: revision}, {key: value}) else None
+
+    async def commit(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
+        return await self._off_loop(lambda: self._commit(expected, values))
 
     async def close(self) -> None:
         with contextlib.suppress(RuntimeError):  # An interpreter that exits has ended the thread already.
@@ -120,34 +145,38 @@ class SqliteLedger:
                 if not sqlite_files.is_sealed(self._file):
                     return {key: Entry(value, revision) for key, value, revision in rows}
 
-    def _swap(self, key: str, revision: int, value: bytes) -> int | None:
+    def _commit(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
+        exact = (key for key in values if values[key] is not None and expected.get(key, PRESENT) >= 0)
+        revisions = {key: expected[key] + 1 for key in exact}
         while True:
             database, is_written = self._connect(), False
             with self._unless_sealed():
-                if is_written := self._write(database, key, revision, value):
-                    self._make_durable({key: revision + 1})
+                if is_written := self._write(database, expected, values):
+                    self._make_durable(revisions)
                 if not sqlite_files.is_sealed(self._file):
-                    return revision + 1 if is_written else None
+                    return revisions if is_written else None
             if is_written:
-                raise LedgerUnavailable(f"the ledger moved on during a write of {key}; it may have landed")
+                raise LedgerUnavailable(
+                    f"the ledger moved on during a write of {min(revisions)}; it may have landed"
+                )
 
-    def _write(self, database: sqlite3.Connection, key: str, revision: int, value: bytes) -> bool:
+    def _write(
+        self, database: sqlite3.Connection, expected: Mapping[str, int], values: Mapping[str, bytes | None]
+    ) -> bool:
+        statement = _COMMIT.format(*(", ".join(["(?, ?)"] * len(rows)) for rows in (values, expected)))
+        changes = database.total_changes
         before = database.execute("PRAGMA data_version").fetchone()
         try:
             with self._sole_checkpointer(database):
-                if revision == 0:
-                    cursor = database.execute("INSERT OR IGNORE INTO entries VALUES (?, 1, ?)", (key, value))
-                else:
-                    cursor = database.execute(
-                        "UPDATE entries SET revision = ?, value = ? WHERE key = ? AND revision = ?",
-                        (revision + 1, value, key, revision),
-                    )
+                database.execute(statement, [*itertools.chain(*values.items(), *expected.items())])
         except sqlite3.OperationalError as error:
             is_busy = error.sqlite_errorcode == sqlite3.SQLITE_BUSY
             if is_busy and database.execute("PRAGMA data_version").fetchone() == before:
                 sqlite_files.seal(self._file)
             raise
-        return bool(cursor.rowcount)
+        return database.total_changes > changes
 
     @contextlib.contextmanager
     def _unless_sealed(self) -> Iterator[None]:
@@ -163,6 +192,8 @@ class SqliteLedger:
         if not revisions.items() <= self._durable.items():
             # Closing a file drops the process's locks on it, but SQLite has none on the log.
             files.sync(Path(f"{self._file.resolve()}-wal"))
+            if len(self._durable) > REMEMBERED_KEYS:
+                self._durable = {}
             self._durable.update(revisions)
 
     @contextlib.contextmanager
@@ -193,6 +224,7 @@ class SqliteLedger:
             database.execute("PRAGMA secure_delete = ON")  # Earlier releases' values had labels.
             database.execute("PRAGMA cache_size = -256")  # In KiB. There may be 1,000 such caches.
             database.execute(f"PRAGMA journal_size_limit = {KEPT_LOG_BYTES}")
+            database.executescript(_WRITES)
             self._database = database
         return self._database
 

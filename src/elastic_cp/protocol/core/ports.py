@@ -84,8 +84,14 @@ class Entry:
     """Positive, and larger after every write of the key."""
 
 
+PRESENT = -1
+"""In place of an expected revision: any, as long as the key exists."""
+REMOVABLE = ("jobs/", "inputs/")
+"""Only keys that begin so are ever removed, and none of them is then written again."""
+
+
 class Ledger(Protocol):
-    """A linearizable map. Keys are never deleted. Every method may raise LedgerUnavailable."""
+    """A linearizable map. Every method may raise LedgerUnavailable."""
 
     async def read(self, key: str) -> Entry | None: ...
 
@@ -100,6 +106,15 @@ class Ledger(Protocol):
 
     async def swap(self, key: str, revision: int, value: bytes) -> int | None:
         """Writes if the key is at `revision` (0: absent). Returns the new revision, or None if it was not."""
+
+    async def commit(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes | None]
+    ) -> dict[str, int] | None:
+        """Writes all the values at once if the keys are at the expected revisions, and else returns None.
+
+        A value of None removes its key, or all that begin with it if it ends in a slash. Some key must be
+        both written and expected at an exact revision. Returns the new revisions of those that are.
+        """
 
     async def close(self) -> None: ...
 
