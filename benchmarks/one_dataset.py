@@ -120,7 +120,7 @@ def measure(args: argparse.Namespace, cluster: elastic_cp.Cluster, pool: Process
         return ask(args, cluster, question, "timer", time.time() + 600)
 
     def phases(answer: Answer) -> str:
-        (record,) = (each for each in cluster._run(cluster._control.jobs()) if each.id == answer.job)
+        record = cluster.job(answer.job)._record()
         spent = " ".join(f"{phase} {seconds:.1f}" for phase, seconds in record.seconds.items())
         return f"{answer.seconds:.1f} s on {len(record.workers)} nodes: {spent}"
 

@@ -32,7 +32,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.status import JobFailed, Status
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verify.verification import Verification
-    from elastic_cp.errors import LargeDrop, Stalled
+    from elastic_cp.errors import Busy, LargeDrop, Stalled
     from elastic_cp.synthetic.generate import generate
     from elastic_cp.synthetic.raw import generate_raw
 
@@ -50,6 +50,7 @@ _HOMES = {
     "Options": "client.options",
     "Result": "client.api.result",
     "Stalled": "errors",
+    "Busy": "errors",
     "Status": "client.status",
     "Verification": "client.verify.verification",
     "assign": "client.api.assignments",
@@ -72,6 +73,7 @@ _HOMES = {
 
 __all__ = [
     "Anomaly",
+    "Busy",
     "CellsLeftOut",
     "Cluster",
     "Coordinates",

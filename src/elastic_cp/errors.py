@@ -24,6 +24,14 @@ class Stalled(ElasticError):
     """A job or a server stood still for longer than the caller would wait."""
 
 
+class Busy(ElasticError):
+    """The cluster has as many unfinished jobs as it takes. Nothing was submitted."""
+
+    def __init__(self, message: str, retry_after_s: float = 0.0) -> None:
+        super().__init__(message)
+        self.retry_after_s = retry_after_s
+
+
 def require_local(path: str | os.PathLike[str]) -> None:
     """`Path` turns `s3://bucket` into `s3:/bucket`, which would become a local folder named `s3:`."""
     if url := re.match(r"([A-Za-z][A-Za-z0-9+.-]*):/+(.*)", os.fspath(path)):

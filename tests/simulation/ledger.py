@@ -1,10 +1,12 @@
 """A linearizable ledger that has outages, and whose swaps may time out and yet land, at once or later."""
 
-from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable
+from elastic_cp.protocol.core.ports import PRESENT, REMOVABLE, Entry, LedgerUnavailable
 from tests.simulation.loop import settle
 
 TIMEOUT_S = 2.0
 LATEST_LANDING_S = 6.0
+MOST_OPERATIONS = 128
+"""Of a transaction, as in etcd."""
 
 
 class Store:
@@ -33,19 +35,40 @@ class Store:
         return {key: entry.revision for key, entry in self.entries.items() if key.startswith(prefix)}
 
     def swap(self, key, revision, value, place):
-        found = self.entries.get(key)
-        if revision != (found.revision if found else 0):
-            return None
+        written = self.commit({key: revision}, {key: value}, place)
+        return written and written[key]
+
+    def commit(self, expected, values, place):
+        assert max(len(expected), len(values)) <= MOST_OPERATIONS
+        for key, revision in expected.items():
+            found = self.entries[key].revision if key in self.entries else 0
+            if not (found if revision == PRESENT else found == revision):
+                return None
         self._revision += 1
-        self.entries[key] = Entry(value, self._revision)
-        self._world.ledger_wrote(key, self.entries[key], place)
-        return self._revision
+        revision, changed = self._revision, {}
+        for name, value in values.items():
+            assert value is not None or name.startswith(REMOVABLE)
+            for key in list(self.scan(name)) if value is None and name.endswith("/") else [name]:
+                if value is not None:
+                    self.entries[key] = changed[key] = Entry(value, revision)
+                elif self.entries.pop(key, None):
+                    changed[key] = None
+        for key, entry in changed.items():
+            self._world.ledger_wrote(key, entry, place)
+        return {key: revision for key in values if values[key] is not None and expected.get(key, -1) >= 0}
+
+    def writes(self, operation, arguments):
+        """The keys and values of a request."""
+        if operation == self.swap:
+            return [arguments[:3:2]]
+        return (
+            [each for each in arguments[1].items() if each[1] is not None] if operation == self.commit else []
+        )
 
     def request(self, place, answer, operation, *arguments):
         after, draw = self._world.scheduler.after, self._random
-        landing_s = None
-        if operation == self.swap:
-            landing_s = next(filter(None, (landing(*arguments[:3:2]) for landing in self.landings)), None)
+        writes = self.writes(operation, arguments)
+        landing_s = next(filter(None, (landing(*each) for each in writes for landing in self.landings)), None)
         if landing_s is None and place not in self.stranded and draw.random() >= self.timeout_chance:
             after(self._latency(), lambda: after(self._latency(), settle, answer, operation(*arguments)))
             return
@@ -55,11 +78,16 @@ class Store:
             answer,
             LedgerUnavailable("the ledger did not answer"),
         )
-        if operation == self.swap and (landing_s or draw.random() < 0.5):
-            after(landing_s or draw.choice((0, draw.uniform(0, LATEST_LANDING_S))), self._land, *arguments)
+        if writes and (landing_s or draw.random() < 0.5):
+            after(
+                landing_s or draw.choice((0, draw.uniform(0, LATEST_LANDING_S))),
+                self._land,
+                operation,
+                *arguments,
+            )
 
-    def _land(self, *arguments):
-        if self.swap(*arguments):
+    def _land(self, operation, *arguments):
+        if operation(*arguments):
             self._world.counts["swaps that timed out and landed"] += 1
 
     def _latency(self):
@@ -86,6 +114,9 @@ class Ledger:
 
     async def swap(self, key, revision, value):
         return await self._request(self._store.swap, key, revision, value, self._place)
+
+    async def commit(self, expected, values):
+        return await self._request(self._store.commit, dict(expected), dict(values), self._place)
 
     async def close(self):
         pass

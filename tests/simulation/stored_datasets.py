@@ -12,7 +12,7 @@ from elastic_cp.protocol.core.datasets import Change, Changed, TileFile
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.stored import Named, Stored
-from elastic_cp.protocol.jobs.messages import Nudge
+from elastic_cp.protocol.jobs.messages import Look
 from elastic_cp.tensor.source import InputOptions, Schema
 from tests.simulation.checkers.datasets import version_files
 
@@ -45,7 +45,7 @@ async def idle_job(world, change=None, **fields):
     spec = Spec(inputs=(), options=InputOptions(), settings=Settings(rank=1), change=change)
     record = JobRecord(id=secrets.token_hex(4), submitted_at=0, spec=spec, uploading=True, **fields)
     await world.control.registry.create_job(record)
-    await world.control.ask_leader(Nudge(record.id))
+    await world.control.ask_leader(Look(record.id))
     return record.id
 
 

@@ -11,7 +11,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import dataset_states, delete_dataset
 from elastic_cp.protocol.access.machine_removal import forget
-from elastic_cp.protocol.access.overview import delete_job, unended_jobs
+from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.datasets import Pin
 from elastic_cp.protocol.core.ports import Entry
@@ -402,7 +402,7 @@ async def test_a_dataset_that_the_ledger_has_lost_stays_until_it_is_deleted(worl
     await go_back_over(world, add)
     (folder,) = {name.partition("/")[0] for name in on_disks(world)}
     assert f"`elastic-cp delete {folder}`" in await notes(world)
-    await delete_job(world.control, folder)
+    await world.control.delete(folder)
 
 
 @scenario()

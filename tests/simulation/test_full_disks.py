@@ -105,4 +105,4 @@ async def test_a_job_that_waits_for_a_stalled_one_shows_that_and_is_queued_again
     await stalled(world, behind, f"waiting for job {ahead}, which is stalled", within_s=5)
     fill(world.places, False)
     await users.until(world, lambda: world.records[behind].state == "queued", 5)
-    assert (await world.control.progress(behind)).queue_place == 1
+    assert (await users.progress(world, behind)).queue_place == 1

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.access.overview import delete_job, unended_jobs
+from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.core import loss_consent
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.ports import Entry, Refused
@@ -73,7 +73,7 @@ async def assert_stalled(world, job):
     record, files = world.records[job], [set(place.platter.files) for place in world.places]
     await asyncio.sleep(60)
     assert world.records[job] == record and [set(place.platter.files) for place in world.places] == files
-    reason = (await world.control.progress(job)).failure
+    reason = (await users.progress(world, job)).failure
     assert "resume --lose-history" in reason and reason in (await unended_jobs(world.control))[1]
 
 
@@ -204,8 +204,8 @@ async def test_the_files_of_a_job_that_the_ledger_lost_are_kept_named_and_can_be
     notes = " ".join((await unended_jobs(world.control))[1])
     assert f"`elastic-cp delete {job}`" in notes and "another cluster's data directory" in notes
     with pytest.raises(InputError, match="there is no job"):
-        await delete_job(world.control, job + "0")
-    await delete_job(world.control, job)
+        await world.control.delete(job + "0")
+    await world.control.delete(job)
     await users.until(world, lambda: not any(place.platter.files for place in world.places), 5)
     assert await unended_jobs(world.control) == ([], [])
 

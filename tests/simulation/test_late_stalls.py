@@ -7,7 +7,6 @@ import pytest
 from elastic_cp.client.api.job import look_at
 from elastic_cp.protocol.core import registry
 from elastic_cp.protocol.core.records import Inputs
-from elastic_cp.protocol.jobs.messages import GetProgress
 from tests.simulation import users
 from tests.simulation.scenarios import finished, play, request, stalled, training
 from tests.simulation.test_full_links import others_machine
@@ -71,9 +70,9 @@ def test_a_leader_of_whose_writes_only_the_small_renewals_arrive_shows_it_and_gi
         send = ledger.request
 
         def lose_large_writes(place, answer, operation, *arguments):
-            is_lost = place is faulty and operation == ledger.swap and arguments[0] != "seat"
+            is_lost = place is faulty and any(key != "seat" for key, _ in ledger.writes(operation, arguments))
             ledger.stranded = [faulty] * is_lost
-            send(place, answer, ledger.read if is_lost else operation, *arguments)
+            send(place, answer, *((ledger.read, "any") if is_lost else (operation, *arguments)))
 
         ledger.request = lose_large_writes
         await world.when(request("SaveShards"))
@@ -94,7 +93,7 @@ def test_a_long_list_of_files_that_is_slow_to_reach_the_ledger_touches_no_other_
         send, leader = ledger.request, world.leader.node._election.leader
 
         def hold_lists(place, answer, operation, *arguments):
-            if operation == ledger.swap and arguments[0].startswith("inputs/"):
+            if any(key.startswith("inputs/") for key, _ in ledger.writes(operation, arguments)):
                 held.append((place, answer, operation, *arguments))
             else:
                 send(place, answer, operation, *arguments)
@@ -104,7 +103,7 @@ def test_a_long_list_of_files_that_is_slow_to_reach_the_ledger_touches_no_other_
         for _ in range(35):
             await asyncio.sleep(2)
             assert (await look_at(world.control, other))[1].state != "stalled"
-            assert not getattr(await world.control.ask_leader(GetProgress(other)), "failure", None)
+            assert not getattr(await users.progress(world, other), "failure", None)
             stalls.append((await look_at(world.control, job))[1].state == "stalled")
         assert (any(stalls[:15]), all(stalls[25:])) == (False, True)
         assert world.leader.node._election.leader is leader

@@ -10,7 +10,7 @@ import pytest
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.core.ports import Entry, Refused
 from elastic_cp.protocol.jobs import coordinator, duties, leader, upkeep
-from elastic_cp.protocol.jobs.messages import GetProgress, ListNodes
+from elastic_cp.protocol.jobs.messages import ListNodes, Look
 from elastic_cp.protocol.storage import inventory
 from tests.simulation import inputs, users
 from tests.simulation.disk import Disk
@@ -108,7 +108,7 @@ async def test_a_copy_of_an_ended_job_that_vanishes_again_and_again_is_replaced(
         await asyncio.sleep(1)
 
 
-@pytest.mark.parametrize("question", [ListNodes(), GetProgress("any")], ids=["ListNodes", "GetProgress"])
+@pytest.mark.parametrize("question", [ListNodes(), Look("any")], ids=["ListNodes", "Look"])
 def test_a_question_that_waits_for_a_new_leader_ends_when_that_is_deposed(question, plant):
     stuck = []
 

@@ -34,11 +34,12 @@ def test_the_jobs_far_back_in_a_burst_do_not_look_at_every_change(plant):
 
 async def watch(control, job, until):
     """As `Job.wait` does."""
-    while True:
-        record, status = await look_at(control, job, patient=True)
-        if until(status):
-            return status
-        await control.await_change(record, 0.25)
+    record = status = None
+    while not (status and until(status)):
+        record, status = await look_at(
+            control, job, record, patient=bool(status and status.state == "stalled")
+        )
+    return status
 
 
 async def watched_in_the_queue(world):

@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.machine_removal import forget
-from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.jobs.upkeep import AUDIT_EVERY_S
 from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S
@@ -97,7 +96,7 @@ async def test_a_dataset_that_the_ledger_lost_is_not_offered_for_deletion_in_the
     await consent(world)
     await asyncio.sleep(10)
     assert "elastic-cp delete dataset-" in await notes(world)
-    await delete_job(world.control, min(on_disks(world)).partition("/")[0])
+    await world.control.delete(min(on_disks(world)).partition("/")[0])
 
 
 @scenario()
@@ -109,7 +108,7 @@ async def test_the_name_of_a_dataset_with_a_damaged_key_is_used_again_under_a_ru
     await add(world)
     await asyncio.sleep(30)
     assert "--lose-history" not in await notes(world) and (await state_of(world)).copies.fewest == 3
-    await delete_job(world.control, given_up.id)
+    await world.control.delete(given_up.id)
 
 
 @pytest.mark.parametrize("seed", range(4))

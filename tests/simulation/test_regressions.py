@@ -373,7 +373,7 @@ def test_a_cancelled_job_lets_go_of_a_version_when_its_export_ends(client_return
         destination = export_files.Destination(lambda *_: go_on.wait())
         if not client_returns:
             hold = records.Hold(1, world.control.wall_clock())
-            await world.control.update(job, lambda record: replace(record, holds={"lost": hold}))
+            await users.update(world, job, lambda record: replace(record, holds={"lost": hold}))
         export = asyncio.create_task(export_files.export(world.control, job, 1, destination))
         await world.when(written(lambda record: record.version == 4))
         await world.control.cancel(job)

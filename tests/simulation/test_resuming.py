@@ -31,7 +31,7 @@ def without_intermediate_versions(world):
 
 
 async def after_exchanges(world, job, count):
-    while (progress := await world.control.progress(job)) is None or progress.exchanges < count:
+    while (progress := await users.progress(world, job)) is None or progress.exchanges < count:
         await asyncio.sleep(0.05)
     return progress.exchanges
 

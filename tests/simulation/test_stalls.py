@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from elastic_cp.client.api.job import look_at, status_of
-from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.train import lost_versions
 from tests.simulation import users
 from tests.simulation.scenarios import (
@@ -134,7 +133,7 @@ async def test_a_leader_that_wakes_before_an_owner_does_not_say_running(world):
     await asyncio.sleep(10)
     wake_leader()
     for _ in range(10):
-        progress = await world.control.progress(job)
+        progress = await users.progress(world, job)
         assert owner.id in progress.failure
         await asyncio.sleep(0.2)
     wake_owner()
@@ -165,7 +164,7 @@ async def test_a_job_that_is_deleted_behind_its_coordinators_back_is_no_internal
     world.wires.delays.append(lambda flight: {"Nudge": 10.0, "Open": 2.5}.get(flight.kind))
     (lost := followers(world)[0]).kill()
     await stalled(world, job, "lost")
-    await world.control.registry.erase_inputs(await world.control.registry.update_job(job, JobRecord.erased))
+    await world.control.ledger_registry.delete_jobs([job])
     await asyncio.sleep(5)
     world.wires.delays.clear()
     lost.start()

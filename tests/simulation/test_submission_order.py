@@ -13,8 +13,8 @@ async def test_the_queue_is_not_ordered_by_the_clients_clocks(world):
         world.client.wall_skew_s = skew_s
         jobs.append(await users.submit(world, exchanges=2))
     await asyncio.sleep(1)
-    assert [(await world.control.progress(job)).queue_place for job in jobs[1:]] == [1, 2, 3]
-    assert [record.id for record in await world.control.jobs()] == jobs
+    assert [(await users.progress(world, job)).queue_place for job in jobs[1:]] == [1, 2, 3]
+    assert [record.id for record in await users.jobs(world)] == jobs
     for job in jobs[1:]:
         assert (await world.when(written(lambda record: record.state == "loading"))).detail.id == job
         await world.when(written(lambda record: record.state == "running"))

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.client.api.job import status_of
+from elastic_cp.client.api.job import look_at, status_of
 from elastic_cp.protocol.access.export_files import keep_connected
 from elastic_cp.protocol.core import tree, tree_calls
 from elastic_cp.protocol.nodes.branch import Branch
@@ -255,7 +255,8 @@ async def test_a_waiting_client_connects_to_every_node_and_hears_of_the_end_at_o
     ending = asyncio.ensure_future(world.when(written(lambda record: record.ended)))
     ending.add_done_callback(lambda _: ended_at.append(world.now))
     ended_at = []
-    while not (record := await world.control.job(job)).ended:
-        await world.control.await_change(record, 60)
+    record = None
+    while not (record := (await look_at(world.control, job, record))[0]).ended:
+        pass
     connecting.cancel()
     assert len(greeted) == MACHINES and world.now - ended_at[0] < 1

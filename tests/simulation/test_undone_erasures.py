@@ -9,7 +9,6 @@ from elastic_cp.errors import Stalled
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.access.machine_removal import forget
-from elastic_cp.protocol.access.overview import delete_job
 from elastic_cp.protocol.access.windows import find_window
 from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.core import loss_consent
@@ -93,7 +92,7 @@ class Restore:
         await finished(world, await taps.add(self.paths))
         assert taps.checker.versions[-1].erased == set(self.riders)
         for job in set((await state_of(world)).jobs_before_erasure) - world.records.keys():
-            await delete_job(world.control, job)  # The ledger has lost it, and `keep-files` kept its lists.
+            await world.control.delete(job)  # The ledger has lost it, and `keep-files` kept its lists.
         await asyncio.sleep(40)
         assert (await state_of(world)).erasure is None
         assert [len(receipts_on(place)) for place in world.places] == [1] * 4 and not rest.litter(world)
@@ -135,7 +134,7 @@ def test_nothing_passes_for_right_until_they_are_repeated():
         leader.start()
         await asyncio.sleep(30)
         assert (await state_of(world)).erasure and not world.records[fit].pin
-        assert (why := (await world.control.progress(fit)).failure) and why in await notes(world)
+        assert (why := (await users.progress(world, fit)).failure) and why in await notes(world)
         for place in world.places:
             place.platter.full = False
         await users.until(world, lambda: restore.taps.record.erased_in, 600)
@@ -181,7 +180,7 @@ async def test_an_erasure_lists_the_files_that_the_ledger_does_not_know(world):
     assert not (await state_of(world)).jobs_before_erasure
     await erase(world)
     assert (await state_of(world)).jobs_before_erasure == (stray,)
-    await delete_job(world.control, stray)
+    await world.control.delete(stray)
     assert not (await state_of(world)).jobs_before_erasure
 
 
@@ -253,7 +252,7 @@ def test_where_the_disks_cannot_tell_no_fit_begins_until_the_operator_does(disks
         leader.start()
         await asyncio.sleep(40)
         assert (await state_of(world)).erasure and not world.records[fit].pin
-        assert "dataset reopen taps" in (why := (await world.control.progress(fit)).failure)
+        assert "dataset reopen taps" in (why := (await users.progress(world, fit)).failure)
         assert why in await notes(world)
         for rider in restore.riders if word == "erase" else ():  # No erasure tells that it is the last.
             await finished(world, await taps.erase([rider]))

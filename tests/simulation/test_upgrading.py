@@ -11,7 +11,7 @@ async def as_released(world, job):
         layout = replace(record.layout, problem=replace(record.layout.problem, sampling="margins"))
         return replace(record, layout=layout, epoch=record.epoch + 1)
 
-    return await world.control.update(job, change)
+    return await users.update(world, job, change)
 
 
 @scenario()

@@ -8,8 +8,9 @@ import numpy as np
 
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.access import export_files
+from elastic_cp.protocol.access import export_files, sights
 from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.jobs.messages import Look
 from elastic_cp.protocol.nodes.messages import Leave
 from elastic_cp.protocol.query.margins import sum_margin
 from elastic_cp.protocol.query.scheduler import run_query
@@ -65,6 +66,23 @@ async def submit(
         )
     finally:
         world.submitting -= 1
+
+
+async def jobs(world):
+    return [each.record for each in await sights.listing(world.control)]
+
+
+async def progress(world, job):
+    """As the leader has it, whether or not it can vouch for the record."""
+    news = await world.control.ask_leader(Look(job), 3.5)
+    return news and news.progress
+
+
+async def update(world, job, change):
+    """Behind the leader's back, which then looks."""
+    record = await world.control.registry.update_job(job, change)
+    await world.control.ask_leader(Look(job))
+    return record
 
 
 async def give_notice(world, machine, grace_s=25.0):
@@ -159,7 +177,7 @@ async def see_through(world):
     await eventually(
         world, lambda _: rest.leaked_epochs(world) or rest.leaked_tasks(world), look_every_s=0.23
     )
-    for record in await world.control.jobs():
+    for record in await jobs(world):
         await world.control.delete(record.id)
     await eventually(world, rest.litter)
 

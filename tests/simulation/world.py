@@ -305,10 +305,12 @@ class World:
 
     def ledger_wrote(self, key, entry, place):
         record = None
-        self.labels.wrote(key, entry)
+        if entry:
+            self.labels.wrote(key, entry)
         if key.startswith("jobs/"):
-            record = self.labels.with_quotes(registry.decode(entry, JobRecord))
-            self.records[key.removeprefix("jobs/")] = record
+            known = self.records.get(job := key.removeprefix("jobs/")) or JobRecord.of_deleted(job)
+            record = self.labels.with_quotes(registry.decode(entry, JobRecord)) if entry else known.erased()
+            self.records[job] = record
             self.note(
                 f"{place} writes {record.id}: {record.state}, epoch {record.epoch}, "
                 f"version {record.version}, {record.reason}"

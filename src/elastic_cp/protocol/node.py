@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol.access.departure import leave
@@ -19,7 +19,7 @@ from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.changes.verdicts import cut_times, late_options, lost_zeros, speller
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP, Numerics
 from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, TryPath, ask
-from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
+from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every, now
@@ -56,7 +56,7 @@ from elastic_cp.protocol.query.handlers import query_handlers
 from elastic_cp.protocol.search import messages as search
 from elastic_cp.protocol.search.searcher import Searches, Searching
 from elastic_cp.protocol.storage import messages as storage
-from elastic_cp.protocol.storage.garbage_collection import Retentions
+from elastic_cp.protocol.storage.garbage_collection import Retentions, Sweeper
 from elastic_cp.protocol.storage.pieces import Pieces
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train import inheritance
@@ -73,9 +73,10 @@ from elastic_cp.protocol.windows.progress import GetShareDone, share_done
 T = TypeVar("T")
 Handler: TypeAlias = Callable[[Any], Coroutine[Any, Any, Any]]
 
-SWEEP_EVERY_S = 60.0
-"""Catches files that arrived after the sweep that should have taken them."""
 RELEASE_AFTER_S = 0.5
+RELEASE_SHARE, RELEASE_BYTES = 0.01, 32 << 20
+"""Giving memory back walks the whole heap. So it gets that share of the time, unless so much has come."""
+REMEMBERED_JOBS = 4096
 
 log = logging.getLogger(__name__)
 
@@ -271,9 +272,10 @@ class Node:
         )
         self._roles: dict[str, Roles] = {}
         self._open_from: dict[str, int] = {}
-        self._swept: dict[str, storage.Retention] = {}
-        """By job. One job's writes must not make a node list the folders of all the others."""
-        self._unswept: set[str] = set()
+        self._sweeper = Sweeper(
+            host.disk, self._store, self._retentions, self._following, self._roles, self._let_go
+        )
+        self._released_to, self._release_at = 0, 0.0
         self._has_freed_blocks = False
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
@@ -283,7 +285,8 @@ class Node:
             WhoLeads: self._following.who_leads,
             Forward: self._forwarder.forward,
             Replied: self._forwarder.replied,
-            storage.Sweep: self._pass_sweep_on,
+            storage.Sweep: self._retentions.pass_on,
+            storage.SweepNews: self._retentions.pass_on,
             Greet: _acknowledge,
             GreetUrgently: _acknowledge,
             TryPath: _send_back,
@@ -323,7 +326,7 @@ class Node:
     async def run(self) -> None:
         try:
             following = self._following
-            duties = (self._election.run(), self._keep_sweeping(), following.branch.run())
+            duties = (self._election.run(), self._sweeper.run(self._release_memory), following.branch.run())
             await every([following.run(), keep_greeting(self._host.me, self._peers, following), *duties])
         finally:
             for roles in self._roles.values():
@@ -379,12 +382,6 @@ class Node:
             return await self._host.disk.free_bytes()
         except OSError:
             return 0
-
-    async def _pass_sweep_on(self, request: storage.Sweep) -> dict[str, storage.Retention]:
-        try:
-            return await self._retentions.of(request)
-        except (Unreachable, TimeoutError) as error:
-            raise Refused("missing", str(error)) from None
 
     async def _stage_and_read(self, request: train.StageAndRead) -> Rows:
         stage = request.stage
@@ -443,45 +440,30 @@ class Node:
             roles.session.period_states(),
         )
 
-    async def _keep_sweeping(self) -> None:
-        swept, all_swept_at = None, now()
-        while True:
-            if swept == self._following.pulse.catalog:
-                await self._following.catalog_changed.wait(SWEEP_EVERY_S)
-            catalog = self._following.pulse.catalog
-            if now() - all_swept_at >= SWEEP_EVERY_S:
-                self._swept, all_swept_at = {}, now()
-            try:
-                await self._sweep()
-                swept = catalog
-                if not self._roles or self._has_freed_blocks:
-                    await self._release_memory()
-            except (Refused, Unreachable, TimeoutError, OSError) as error:
-                log.debug("could not sweep: %s", error)
-                swept = None
-                await asyncio.sleep(1)
-
     async def _release_memory(self) -> None:
         """Waits a moment first, for the threads of an epoch that has just ended."""
-        await asyncio.sleep(RELEASE_AFTER_S)
-        if not self._roles or self._has_freed_blocks:
-            self._has_freed_blocks = False
-            self._host.release_memory()
+        host = self._host
 
-    async def _sweep(self) -> None:
-        """Lets go of the files and the memory that no job needs any longer."""
-        try:
-            stored = await self._host.disk.list("")
-        except OSError:  # A node with a failed disk goes on working, so its memory must still be freed.
-            stored = []
-        jobs = tuple(sorted({*self._roles, *stored}))
-        if not jobs:
-            return
-        retentions = await self._retentions.of(storage.Sweep(jobs, self._following.pulse.catalog))
+        def is_due() -> bool:
+            has_grown = host.resident_bytes() >= self._released_to + RELEASE_BYTES
+            return (self._has_freed_blocks or not self._roles) and (has_grown or now() >= self._release_at)
+
+        if is_due():
+            await asyncio.sleep(RELEASE_AFTER_S)
+        if is_due():
+            self._has_freed_blocks, began = False, now()
+            host.release_memory()
+            self._released_to = host.resident_bytes()
+            self._release_at = now() + (now() - began) / RELEASE_SHARE
+
+    def _let_go(self, retentions: Mapping[str, storage.Retention]) -> None:
+        """Ends the epochs that are over, and frees the memory that no job needs any longer."""
         for job, retention in retentions.items():
-            self._open_from[job] = max(self._open_from.get(job, 0), retention.open_from)
-            roles = self._roles.get(job)
-            if roles is not None and roles.session.epoch.number < retention.open_from:
+            roles, open_from = self._roles.get(job), retention.open_from
+            if roles is not None and retention.deleted:
+                open_from = max(open_from, roles.session.epoch.number + 1)
+            self._open_from[job] = max(self._open_from.pop(job, 0), open_from)
+            if roles is not None and roles.session.epoch.number < open_from:
                 if not roles.session.scope.closed:
                     log.info("job %s: epoch %d has ended", job, roles.session.epoch.number)
                 roles.session.scope.close()
@@ -489,13 +471,6 @@ class Node:
                     self._store.late.end(job)
                     self._has_freed_blocks |= bool(roles.session.blocks or roles.drafts.report())
                     self._roles.pop(job).end()
-        for job, retention in retentions.items():
-            if self._swept.get(job) != retention or retention.deleted:
-                try:
-                    await self._store.sweep(job, retention)
-                except OSError as error:  # It is tried again with the next sweep, and holds up no other job.
-                    if job not in self._unswept:
-                        log.info("files of job %s cannot be removed: %s", job, error)
-                    self._unswept.add(job)
-                else:
-                    self._swept[job] = retention
+        if len(self._open_from) > 2 * REMEMBERED_JOBS:
+            latest = {*list(self._open_from)[-REMEMBERED_JOBS:], *self._roles}
+            self._open_from = {job: number for job, number in self._open_from.items() if job in latest}

@@ -50,7 +50,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import backups, datasets, machine_removal
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.erased_filter import without_erased
-from elastic_cp.protocol.access.overview import delete_ended, delete_jobs
+from elastic_cp.protocol.access.overview import delete_ended
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import named_by
@@ -338,8 +338,8 @@ class Cluster:
         return self._run(look_at_all(self._control, self._filter_labels))
 
     def timings(self) -> list[Timing]:
-        """Of the deleted fits, oldest first."""
-        return [record.timing for record in self._run(self._control.registry.jobs()) if record.timing]
+        """Of the last 64 fits that were deleted, oldest first."""
+        return self._run(self._control.registry.timings())
 
     def overview(self) -> tuple[list[Status], list[str]]:
         """The jobs that have not ended, oldest first, and notes on what needs the operator."""
@@ -363,7 +363,7 @@ class Cluster:
 
         An id that names no job raises InputError once the others are deleted.
         """
-        self._run(delete_jobs(self._control, (id, *more)))
+        self._run(self._control.delete(id, *more))
 
     def delete_older_than(self, age: timedelta | str, *, mine: bool = False) -> list[str]:
         """Deletes the jobs that ended at least so long ago, such as `7d`. Returns their ids."""

@@ -23,25 +23,24 @@ from elastic_cp.client.scratch import DRAFT
 from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
-from elastic_cp.protocol.access import job_trace
-from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, NO_COORDINATOR, PROGRESS_TIMEOUT_S, Control
+from elastic_cp.protocol.access import job_trace, sights
+from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
 from elastic_cp.protocol.access.export_files import keep_connected
 from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
+from elastic_cp.protocol.access.leader_link import LEAST_TIMEOUT_S
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core import distance
+from elastic_cp.protocol.access.sights import Sight
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
-from elastic_cp.protocol.core.tasks import abandon, both, every, first, now
-from elastic_cp.protocol.jobs.messages import Progress
+from elastic_cp.protocol.core.tasks import both, every, first, now
 
 _POLL_S = 0.25
-"""The job's end cuts the pause short."""
-_NO_NODES = "no node of the cluster is running"
+_TELL_EVERY_S = 0.33
 _NO_ANSWER = "no answer from the ledger or the nodes"
-_SILENCE_S = PROGRESS_TIMEOUT_S + 0.5
+_SILENCE_S = sights.SILENCE_S + 0.5
 _ROLL_CALL_S = 0.5
-"""Dead nodes refuse at once. Waiting for silent ones would delay the news of the stall."""
+"""For the whole text of a stall, whose news must not wait for silent nodes."""
 
 
 class Job:
@@ -92,60 +91,75 @@ class Job:
             return self._wait(patience, on_status)
 
     def _wait(self, patience: Patience, on_status: OnStatus | None) -> Status:
+        record: JobRecord | None = None
         last: Status | None = None
         silence = _NO_ANSWER
 
-        def stalled(reason: str | None) -> None:
-            if patience.has_run_out:
-                raise Stalled(f"job {self.id} has been stalled for {duration(patience.waited_s)}: {reason}")
+        def show(status: Status) -> None:
+            if on_status:
+                on_status(status)
+            if status.state == "stalled" and patience.has_run_out:
+                raise Stalled(
+                    f"job {self.id} has been stalled for {duration(patience.waited_s)}: {status.reason}"
+                )
 
-        def on_silence() -> None:
-            if last is not None:
-                if on_status:
-                    on_status(replace(last, state="stalled", reason=silence))
-                stalled(silence)
+        def meanwhile(is_silent: bool) -> None:
+            if last and is_silent:
+                reason = last.reason if last.state == "stalled" and silence == _NO_ANSWER else silence
+                show(replace(last, state="stalled", reason=reason))
+            elif last and on_status:
+                on_status(last)
 
         while True:
-            record = None
             try:
-                record, last = self._look(on_silence)
+                record, last = self._look(record, meanwhile, patient=bool(last and last.state == "stalled"))
             except LedgerUnavailable as error:
-                stalled(silence := str(error))
+                if patience.has_run_out:
+                    raise Stalled(
+                        f"job {self.id} has been stalled for {duration(patience.waited_s)}: {error}"
+                    ) from None
+                silence, last = str(error), last and replace(last, state="stalled", reason=str(error))
+                self._run(asyncio.sleep(_POLL_S))
             except InputError as error:  # It has been deleted, which is no fault of the input.
                 raise (JobFailed(str(error)) if last else error) from None
             else:
                 silence = _NO_ANSWER
-                if on_status:
-                    on_status(last)
+                if last.state != "stalled":
+                    patience.moved()
+                show(last)
                 if last.ended:
                     return _outcome(last)
-                if last.state == "stalled":
-                    stalled(last.reason)
-                else:
-                    patience.moved()
-            self._run(self._control.await_change(record, _POLL_S) if record else asyncio.sleep(_POLL_S))
 
-    def _look(self, on_silence: Callable[[], None]) -> tuple[JobRecord, Status]:
-        """Without the ledger's majority no stall can be written or read, so its silence counts as one."""
-        errands, is_told = Errands(), threading.Event()
+    def _look(
+        self, known: JobRecord | None, meanwhile: Callable[[bool], None], *, patient: bool
+    ) -> tuple[JobRecord, Status]:
+        """`meanwhile` is called while it lasts, with whether its silence has become a stall."""
+        errands, is_told, is_silent = Errands(), threading.Event(), False
 
         def tell() -> None:
-            on_silence()
+            meanwhile(is_silent)
             is_told.set()
 
-        async def keep_telling() -> Never:
+        async def notice_silence() -> Never:
+            nonlocal is_silent
             with contextlib.suppress(TimeoutError):
-                async with self._control.timeout(_SILENCE_S):
+                async with self._control.link.timeout(_SILENCE_S):
                     await asyncio.Future()
+            is_silent = True
+            while True:
+                await asyncio.Future()
+
+        async def keep_telling() -> Never:
             is_told.set()
             while True:
+                await asyncio.sleep(_TELL_EVERY_S)
                 if is_told.is_set():
                     is_told.clear()
                     errands.put(tell)
-                await asyncio.sleep(_POLL_S)
 
         async def look() -> tuple[JobRecord, Status]:
-            return await first(look_at(self._control, self.id, patient=True), keep_telling())
+            looking = look_at(self._control, self.id, known, patient=patient)
+            return await first(looking, notice_silence(), keep_telling())
 
         return self._run(look(), errands)
 
@@ -257,40 +271,43 @@ async def look_up(control: Control, job: str) -> tuple[float, float]:
 
 
 async def look_at(
-    control: Control, job: str, *, patient: bool = False, lookup: tuple[float, float] | None = None
+    control: Control,
+    job: str,
+    known: JobRecord | None = None,
+    *,
+    patient: bool = False,
+    lookup: tuple[float, float] | None = None,
 ) -> tuple[JobRecord, Status]:
-    """One deadline covers the ledger and the leader, since one paused machine can hold up both.
+    """As `sights.look`. Its deadline also covers a `lookup` that has only just ended."""
+    spent_s = now() - lookup[0] if lookup and now() - lookup[1] < _POLL_S else 0.0
+    timeout_s = max(sights.SILENCE_S - spent_s, LEAST_TIMEOUT_S)
+    sight = await sights.look(control, job, known, timeout_s=timeout_s, patient=patient)
+    return sight.record, await _status(control, sight)
 
-    It also covers a `lookup` that has only just ended.
-    """
-    began = lookup[0] if lookup and now() - lookup[1] < _POLL_S else now()
-    due_at, record = began + PROGRESS_TIMEOUT_S, await control.job(job)
-    return record, await status_of(control, record, insists=True, patient=patient, timeout_s=due_at - now())
+
+async def status_of(control: Control, record: JobRecord) -> Status:
+    """The present one of a job whose record has just been read."""
+    return await _status(control, Sight(record)) if record.ended else (await look_at(control, record.id))[1]
 
 
 async def look_at_unended(control: Control) -> tuple[list[Status], list[str]]:
-    """With the same one deadline, and with the lines for the operator."""
-    due_at = now() + PROGRESS_TIMEOUT_S
-    records, notes = await unended_jobs(control)
-    return await _statuses(control, records, due_at), notes
+    """With the lines for the operator."""
+    seen, notes = await unended_jobs(control)
+    return await _statuses(control, seen), notes
 
 
 async def look_at_all(control: Control, labels: FilterLabels) -> list[Status]:
-    """Thousands of jobs take seconds to list anyway, after which a busy leader still needs its time."""
-    due_at, records = now() + PROGRESS_TIMEOUT_S, await control.jobs()
-    found, _ = await both(
-        _statuses(control, records, max(due_at, now() + ASK_TIMEOUT_S)), labels.read(records)
-    )
+    seen = await sights.listing(control)
+    records = [each.record for each in seen]
+    found, _ = await both(_statuses(control, seen), labels.read(records))
     return [replace(status, filters=labels.of(own)) for status, own in zip(found, records, strict=True)]
 
 
-async def _statuses(control: Control, records: Collection[JobRecord], due_at: float) -> list[Status]:
+async def _statuses(control: Control, seen: Collection[Sight]) -> list[Status]:
     """The nodes are listed once, for the reasons of all that have failed."""
-    alive = (
-        await control.alive() if any(each.ended and _has_quoted_reason(each) for each in records) else None
-    )
-    look = partial(status_of, control, insists=True, alive=alive)
-    return await every(look(each, timeout_s=due_at - now()) for each in records)
+    has_quotes = any(each.record.ended and _has_quoted_reason(each.record) for each in seen)
+    alive = await control.alive() if has_quotes else None
+    return await every(_status(control, each, alive) for each in seen)
 
 
 def _has_quoted_reason(record: JobRecord) -> bool:
@@ -302,19 +319,8 @@ def _fit_seconds(record: JobRecord, now_s: float) -> float:
     return record.fit_seconds + (max(0.0, now_s - record.phases[-1].end) if is_under_way else 0.0)
 
 
-async def status_of(
-    control: Control,
-    record: JobRecord,
-    *,
-    insists: bool = False,
-    patient: bool = False,
-    timeout_s: float = PROGRESS_TIMEOUT_S,
-    alive: Sequence[Member] | None = None,
-) -> Status:
-    """For a queued job, `insists` waits for its coordinator, whose absence is then a stall.
-
-    `patient` waits for silent nodes, to learn whether any is left to start it.
-    """
+async def _status(control: Control, sight: Sight, alive: Sequence[Member] | None = None) -> Status:
+    record, progress, trouble = sight
     if _has_quoted_reason(record):
         record = await with_quotes(control, record, QUOTES_TIMEOUT_S if record.ended else _ROLL_CALL_S, alive)
     assert record.spec is not None
@@ -381,28 +387,11 @@ async def status_of(
         )
     if record.ended:
         return status
-    if record.state == "queued":
-        insists = insists and not record.uploading
-        wait_s = PROGRESS_TIMEOUT_S if patient else max(timeout_s, ASK_TIMEOUT_S)
-        asking = asyncio.ensure_future(_progress_in_queue(control, record.id, wait_s, insists=insists))
-        try:
-            if await _no_node_runs(control, None if patient else _ROLL_CALL_S):
-                return replace(status, state="stalled", reason=_NO_NODES)
-            progress = await asking
-        finally:
-            abandon(asking)
-        reason = progress.failure if progress else NO_COORDINATOR if insists else None
-        if progress:
-            why = status.reason or progress.why_waiting
-            status = replace(status, queue_place=progress.queue_place, reason=why)
-        return replace(status, state="stalled", reason=reason) if reason else status
-    due_at = now() + timeout_s
-    if progress := await control.progress(record.id, timeout_s):
-        if record.state != "stalled" and progress.failure:
-            status = replace(status, state="stalled", reason=progress.failure)
-        elif progress.epoch > record.epoch and (newer := await _undeleted(control, record.id)):
-            return await status_of(control, newer)  # The coordinator vouches only for its own epoch.
-        return replace(
+    if progress and record.state == "queued":
+        why = status.reason or progress.why_waiting
+        status = replace(status, queue_place=progress.queue_place, reason=why)
+    elif progress:
+        status = replace(
             status,
             reason=status.reason or progress.why_waiting,
             phase=progress.phase,
@@ -412,36 +401,11 @@ async def status_of(
             stragglers=progress.stragglers,
             controller=progress.controller,
         )
-    # With the coordinator or every node gone, nobody is left to write the stall to the ledger.
-    is_silent = now() > due_at - _POLL_S  # The news is due, and must wait for nothing more.
-    if not is_silent and await _no_node_runs(control, _ROLL_CALL_S):
-        return replace(status, state="stalled", reason=_NO_NODES)
-    if not is_silent and (newer := await _undeleted(control, record.id)) and newer.ended:
-        return await status_of(control, newer)  # A job that has just ended needs no coordinator.
-    return replace(status, state="stalled", reason=record.reason or NO_COORDINATOR)
-
-
-async def _progress_in_queue(control: Control, job: str, wait_s: float, *, insists: bool) -> Progress | None:
-    """A job that is new, or whose leader is being replaced, has no coordinator for a moment."""
-    with contextlib.suppress(TimeoutError):
-        async with control.timeout(wait_s if insists else _ROLL_CALL_S):
-            while not (progress := await control.progress(job)) and insists:
-                if (record := await _undeleted(control, job)) is None or record.ended:
-                    return Progress(epoch=0, phase="")  # It needs none any more, as the next look will show.
-                await asyncio.sleep(_POLL_S)
-            return progress
-    return None
-
-
-async def _undeleted(control: Control, job: str) -> JobRecord | None:
-    record = await control.registry.job(job)
-    return None if record is None or record.deleted else record
-
-
-async def _no_node_runs(control: Control, timeout_s: float | None) -> bool:
-    """False if that is not known in time."""
-    try:
-        async with distance.timeout(timeout_s):
-            return not await control.any_node_runs()
-    except TimeoutError:
-        return False
+    elif record.state != "queued":
+        trouble = trouble or NO_COORDINATOR
+    # With the coordinator, the ledger or every node gone, nobody is left to write the stall down.
+    trouble = trouble or (progress.failure if progress else None)
+    if trouble is None or (record.uploading and trouble == NO_COORDINATOR):
+        return status
+    is_known = record.state == "stalled" and trouble != sights.NO_NODES
+    return replace(status, state="stalled", reason=status.reason if is_known and status.reason else trouble)

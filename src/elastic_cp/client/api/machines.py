@@ -46,7 +46,7 @@ async def machines(control: Control) -> list[Machine]:
     async def usage_of(node: NodeStatus) -> Usage | None:
         async with turns:
             left_s = min(ASK_TIMEOUT_S, deadline - now())
-            is_asked = node.alive and left_s + distance.allowance_s() > 0
+            is_asked = node.alive and left_s + distance.allowance_s(ALL_ASKED_S) > 0
             return await ask(control.network, node.member.address, GetUsage(), left_s) if is_asked else None
 
     by_name = defaultdict(list)

@@ -1,16 +1,22 @@
-"""What a client does to a cluster. State comes from the ledger and goes to it; the leader is only nudged."""
+"""What a client does to a cluster.
+
+Jobs are read and written through the leader. Only while no leader can speak for the ledger does the client
+carry out its own request there. Operators' commands write the roster themselves, and nudge the leader.
+"""
 
 import asyncio
 import contextlib
 import copy
+import math
 import time
-from collections.abc import Callable, Mapping, Sequence
-from typing import Never, TypeVar
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Any, Never, TypeVar, cast
 
 from msgspec.structs import replace
 
 from elastic_cp import submissions
-from elastic_cp.errors import ElasticError, InputError, Stalled
+from elastic_cp.errors import Busy, ElasticError, InputError, Stalled
+from elastic_cp.protocol.access.leader_link import LATE_S, LeaderLink, LedgerThroughLeader
 from elastic_cp.protocol.access.uploader import Uploader
 from elastic_cp.protocol.core import bounds, distance, label_files, placement
 from elastic_cp.protocol.core.job_ids import new_job_id
@@ -26,18 +32,26 @@ from elastic_cp.protocol.core.ports import (
 )
 from elastic_cp.protocol.core.records import (
     RENEW_HOLD_S,
-    SUCCEEDED,
     Event,
     Inputs,
     JobRecord,
-    Lease,
     Roster,
     Spec,
 )
-from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Explain, OnStall, Registry, encode
-from elastic_cp.protocol.core.tasks import abandon, every, first, first_found, now
-from elastic_cp.protocol.jobs.messages import AwaitChange, GetProgress, ListNodes, NodeStatus, Nudge, Progress
-from elastic_cp.protocol.nodes.busy_cores import Excuses, fair_timeout
+from elastic_cp.protocol.core.registry import (
+    JOBS_AT_ONCE,
+    STALLED_AFTER_S,
+    Explain,
+    OnStall,
+    Registry,
+    encode,
+    new_token,
+)
+from elastic_cp.protocol.core.tasks import abandon, both, every, first, first_found, now
+from elastic_cp.protocol.jobs import edits
+from elastic_cp.protocol.jobs import messages as m
+from elastic_cp.protocol.jobs.edits import existing
+from elastic_cp.protocol.jobs.messages import ListNodes, NodeStatus, Nudge
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.twins import are_twins
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -49,14 +63,9 @@ T = TypeVar("T")
 LEDGER_PATIENCE_S = 30.0
 ASSEMBLY_PATIENCE_S = 60.0
 ASK_TIMEOUT_S = 2.0
-PROGRESS_TIMEOUT_S = 3.5
-"""No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
+ALL_NODES_S = 3.5
+UNLED_AFTER_S = 3.0
 NO_COORDINATOR = "no answer from the coordinator"
-LEAST_TIMEOUT_S = 0.75
-"""What the leader gets, however much of the time the ledger has taken."""
-SILENCE_KEPT_S = 2.0
-LEASE_KEPT_S = 0.5
-"""Each reading of the ledger is a commit, on machines that may be training."""
 FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 SILENT_TURN_S, ALL_SILENT_S = 0.25, 2.5
@@ -76,19 +85,19 @@ class Control:
         ask_kernel: AskKernel = cannot_tell,
     ) -> None:
         self.network = network
-        self.registry = Registry(ledger, LEDGER_PATIENCE_S, explain, on_stall)
+        self.ledger_registry = Registry(ledger, LEDGER_PATIENCE_S, explain, on_stall)
+        self.link = LeaderLink(network, Registry(ledger, LEDGER_PATIENCE_S), ask_kernel)
+        self.registry = Registry(LedgerThroughLeader(ledger, self.link), LEDGER_PATIENCE_S, explain, on_stall)
+        """Reads through the leader."""
         self.wall_clock = wall_clock
-        self._on_stall = on_stall
+        self.on_stall = on_stall
         self._stall_timeout_s: float | None = None
-        self._lease: tuple[Lease | None, int, float] = None, 0, 0.0
-        self._silence = 0, 0.0
-        """The lease's revision when its leader last gave no answer, and until when that counts."""
-        self._excuses = Excuses(ask_kernel)
 
     def with_stall_timeout(self, timeout_s: float) -> "Control":
         """For one submission. It raises Stalled after so long without the ledger, or a second machine."""
         patient = copy.copy(self)
         patient.registry = self.registry.with_stall_timeout(timeout_s)
+        patient.ledger_registry = self.ledger_registry.with_stall_timeout(timeout_s)
         patient._stall_timeout_s = timeout_s
         return patient
 
@@ -117,93 +126,105 @@ class Control:
                 f"the names of {max(len(uploads), len(spec.inputs)):,} files are more than the ledger holds "
                 "for a job; give fewer, larger files, or name a folder that the nodes can read"
             )
-        submitted_at = self.wall_clock()
-        job = new_job_id(submitted_at)
         sending = bool(uploads or warm_start or label_files.JobLists.of(spec))
-        record = JobRecord(id=job, submitted_at=submitted_at, spec=bare, uploading=sending)
-        await self.registry.create_job(self._noted(record, "submitted"), lambda: submissions.begun(job))
+        job = await self._create(bare, uploading=sending)
         if sending:
-            complete = None
+            end = None
             try:
                 watches = self._show_life(job), self._notice_deletion(job)
-                files = self._send_files(job, spec, uploads, warm_start, earlier_sums)
-                complete = await first(files, *watches)
-                await self.registry.update_job(job, lambda record: complete(_existing(job, record)))
+                end = await first(self._send_files(job, spec, uploads, warm_start, earlier_sums), *watches)
+                await self.amend(job, end)
             except Stalled:
-                if complete is None:  # It can never run. If the ledger is away, the leader deletes it later.
+                if end is None:  # It can never run. If the ledger is away, the leader deletes it later.
                     with contextlib.suppress(Stalled):
                         await self.delete(job)
                     submissions.undone(job)
                 raise
             except (ElasticError, OSError, asyncio.CancelledError):
-                try:
-                    await self.delete(job)
-                except InputError:  # Someone else has, and files may have reached the nodes since.
-                    await self.ask_leader(Nudge(job))
+                await self.delete(job)  # Also if someone else has, since files may have come since.
                 submissions.undone(job)
                 raise
-        with contextlib.suppress(LedgerUnavailable):  # The job is queued, so the caller must learn its id.
-            await self.ask_leader(Nudge(job))
         return job
 
-    async def job(self, job: str) -> JobRecord:
-        return _existing(job, await self.registry.job(job))
+    async def _create(self, spec: Spec, *, uploading: bool) -> str:
+        """Draws ids until one is this job's. Two of 200 in one second meet once in 800 times."""
+        while True:
+            job = new_job_id(at := self.wall_clock())
+            record = JobRecord(id=job, submitted_at=at, spec=spec, uploading=uploading)
+            await self._until_the_ledger_answers()
+            submissions.begun(job)
+            found = await self._write(m.Submit(record.with_event(Event(at, "note", "submitted"))))
+            if isinstance(found, JobRecord) and (found.submitted_at, found.party) == (at, record.party):
+                return job
+            submissions.undone(job)
+            if not isinstance(found, JobRecord):
+                wait = f"try again in {math.ceil(found)} s"
+                raise Busy(f"the cluster has as many unfinished jobs as it takes; {wait}", found)
+            existing(job, found)
 
-    async def jobs(self) -> list[JobRecord]:
-        return [record for record in await self.registry.jobs() if not record.deleted]
+    async def _until_the_ledger_answers(self) -> None:
+        """So that its outage fails a submission before the job may come to run."""
+        await self.registry.entry("turn")
+
+    async def job(self, job: str) -> JobRecord:
+        return existing(job, await self.registry.job(job))
 
     async def inputs(self, record: JobRecord) -> Inputs | None:
         """None until the files have been listed."""
         return await self.registry.inputs(record)
 
     async def cancel(self, job: str) -> JobRecord:
-        """Stops a job, keeping its saved versions. A job that has ended stays as it is."""
-
-        def change(record: JobRecord) -> JobRecord:
-            return record if record.ended else self._noted(record.given_up("cancelled", None), "cancelled")
-
-        return await self.update(job, change)
+        return await self.amend(job, edits.Cancel(self.wall_clock()))
 
     async def restart(self, job: str) -> JobRecord:
-        """Starts a job again from its input. Its versions are given up, and their numbers not reused."""
+        return await self.amend(job, edits.Restart(self.wall_clock()))
 
-        def change(record: JobRecord) -> JobRecord:
-            if record.state in SUCCEEDED or record.uploading:
-                why = "its files never arrived" if record.uploading else "it has a result"
-                raise InputError(f"job {job} is not restarted, since {why}; submit a new job")
-            if record.change and record.ended:  # Any uploads are gone.
-                raise InputError(
-                    f"job {job} is not restarted, since it changes a dataset; repeat the command"
-                )
-            fresh = replace(record.restarted(), restarted_after=record.version or 0)
-            return self._noted(fresh, "restarted from the input")
-
-        return await self.update(job, change)
-
-    async def delete(self, job: str, *, only_ended: bool = False) -> None:
-        """Every node removes the job's files when it next hears from the leader, however late that is."""
-
-        def change(record: JobRecord) -> JobRecord:
-            if only_ended and not record.ended:
-                raise InputError(f"job {job} has been restarted")
-            return record.erased()
-
-        await self.registry.erase_inputs(await self.update(job, change))
-
-    async def update(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
-        record = await self.registry.update_job(job, lambda record: change(_existing(job, record)))
-        await self.ask_leader(Nudge(job))
+    async def amend(self, job: str, edit: edits.Edit) -> JobRecord:
+        record: JobRecord = await self._write(m.Amend(job, edit, new_token()))
         return record
 
-    async def progress(self, job: str, timeout_s: float = PROGRESS_TIMEOUT_S) -> Progress | None:
-        return await self.ask_leader(GetProgress(job), timeout_s)
+    async def delete(self, job: str, *more: str) -> None:
+        """Raises InputError for ids that never named a job, once the others are deleted."""
+        jobs = dict.fromkeys((job, *more))
+        deleted = set(await self.delete_some(jobs))
+        if unknown := [each for each in jobs if each not in deleted]:
+            raise InputError(
+                f"there is no job {', '.join(unknown)}" + "; the others are deleted" * bool(deleted)
+            )
 
-    async def await_change(self, record: JobRecord, at_most_s: float) -> None:
-        """A pause that ends early when the job's record is written again."""
-        with contextlib.suppress(TimeoutError, LedgerUnavailable):
-            async with asyncio.timeout(at_most_s):
-                if not await self.ask_leader(AwaitChange(record.id, record.serial, at_most_s)):
-                    await asyncio.sleep(at_most_s)
+    async def delete_some(self, jobs: Collection[str], *, only_ended: bool = False) -> list[str]:
+        """Returns those that are gone. Each node removes their files once it hears from the leader."""
+        listed, deleted = list(jobs), list[str]()
+        for at in range(0, len(listed), JOBS_AT_ONCE):
+            deleted += await self._write(m.Delete(tuple(listed[at : at + JOBS_AT_ONCE]), only_ended))
+        return deleted
+
+    async def _write(self, request: m.Submit | m.Amend | m.Delete) -> Any:
+        """Both ways may run at once, since the request is safe to repeat."""
+        link, failed = self.link, asyncio.Event()
+
+        async def until_none_vouches() -> None:
+            with contextlib.suppress(TimeoutError):
+                while True:
+                    async with link.timeout(UNLED_AFTER_S):
+                        await link.insist(m.ReadKey("turn"))
+                    await asyncio.sleep(LATE_S)
+
+        async def until_no_node_runs() -> None:
+            while await self.any_node_runs():
+                await asyncio.sleep(LATE_S)
+
+        async def without_a_leader() -> Any:
+            if not link.is_unled:
+                with contextlib.suppress(TimeoutError):
+                    async with link.timeout(LATE_S / 2):
+                        await failed.wait()
+                # A ledger that is away too is noticed from now on.
+                await both(first(until_none_vouches(), until_no_node_runs()), self.ledger_registry.lease())
+                link.note_unled()
+            return await request.carry_out(self.ledger_registry)
+
+        return await first(link.insist(cast(Request[Any], request), failed), without_a_leader())
 
     async def nodes(self) -> list[NodeStatus]:
         """As the leader sees them. While there is none, each node of the roster is asked itself."""
@@ -211,7 +232,7 @@ class Control:
         if (listed := await self.ask_leader(ListNodes())) is not None:
             return listed
         # A silent leader is waited for here a second time, and both must fit one deadline.
-        probe_s = min(ASK_TIMEOUT_S, PROGRESS_TIMEOUT_S - min(now() - began, ASK_TIMEOUT_S))
+        probe_s = min(ASK_TIMEOUT_S, ALL_NODES_S - min(now() - began, ASK_TIMEOUT_S))
         roster = await self.registry.roster()
         members = [roster.members[node] for node in sorted(roster.members)]
         answers = await self._probe(placement.spread(members), probe_s)
@@ -229,7 +250,7 @@ class Control:
         turns, answers, until = (
             asyncio.Semaphore(PROBES_AT_ONCE),
             dict[Member, Member](),
-            now() + ALL_SILENT_S + distance.allowance_s(),
+            now() + ALL_SILENT_S + distance.allowance_s(ALL_SILENT_S),
         )
 
         async def hear(member: Member) -> None:
@@ -250,7 +271,7 @@ class Control:
 
     async def any_node_runs(self) -> bool:
         """Asks a few first, since a handshake with every node would slow a takeover."""
-        if await self.ask_leader(Probe()) is not None:
+        if now() - self.link.node_heard_at < LATE_S or await self.ask_leader(Probe()) is not None:
             return True
         members = placement.spread(list((await self.registry.roster()).members.values()))
         few = (ask(self.network, member.address, Probe(), ASK_TIMEOUT_S) for member in members[:FEW_PROBES])
@@ -272,8 +293,12 @@ class Control:
             machines = {node.member.machine for node in nodes if node.alive}
             if (len(machines) > 1 and not any(node.expected for node in nodes)) or now() > deadline:
                 return
-            if self._on_stall and len(machines) < 2 and now() > tell_at + distance.allowance_s():
-                self._on_stall("waiting for a second machine" if nodes else NO_COORDINATOR)
+            if (
+                self.on_stall
+                and len(machines) < 2
+                and now() > tell_at + distance.allowance_s(STALLED_AFTER_S)
+            ):
+                self.on_stall("waiting for a second machine" if nodes else NO_COORDINATOR)
                 tell_at = now() + 1.0
             await asyncio.sleep(0.25)
 
@@ -300,7 +325,7 @@ class Control:
             return undone
 
         await self.registry.update_roster(change)
-        await self.ask_leader(Nudge(None))
+        await self.ask_leader(Nudge())
 
     async def forget(self, name: str) -> None:
         """Removes a node or a machine that will not come back, so that nothing waits for it."""
@@ -317,7 +342,7 @@ class Control:
             return replace(roster, members=members, drained=drained, unwiped=unwiped)
 
         await self.registry.update_roster(change)
-        await self.ask_leader(Nudge(None))
+        await self.ask_leader(Nudge())
 
     async def _send_files(
         self,
@@ -326,27 +351,23 @@ class Control:
         files: Sequence[InputFile],
         warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
         earlier_sums: Sums | None,
-    ) -> Callable[[JobRecord], JobRecord]:
-        """Returns the change that queues the job, unless that has been cancelled meanwhile."""
-        await self.ask_leader(Nudge(job))  # A node that starts from now on may have lost some of the files.
-        uploader = Uploader(job, self.network, self.nodes, self._stall_timeout_s, self._on_stall)
+    ) -> edits.EndUpload:
+        async def nodes() -> list[NodeStatus]:
+            await self._until_the_ledger_answers()
+            return await self.nodes()
+
+        uploader = Uploader(job, self.network, nodes, self._stall_timeout_s, self.on_stall)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start, earlier_sums) if warm_start else None
         own = label_files.JobLists.of(spec, uploads=files)
         lists = await uploader.send_lists(job, spec, own) if own else None
-
-        def complete(old: JobRecord) -> JobRecord:
-            new = replace(old, uploading=False, uploads=uploads, warm_start=warm, lists=lists)
-            return new.given_up(old.state, old.reason) if old.ended else new
-
-        return complete
+        return edits.EndUpload(uploads, warm, lists)
 
     async def _show_life(self, job: str) -> Never:
-        """The leader deletes an upload whose record stands still for HOLD_S."""
         while True:
             await asyncio.sleep(RENEW_HOLD_S)
             with contextlib.suppress(LedgerUnavailable):
-                await self.update(job, lambda record: replace(record))
+                await self.amend(job, edits.RenewUpload())
 
     async def _notice_deletion(self, job: str) -> Never:
         """Each look is too brief to count as a stall, which is for the upload itself to judge."""
@@ -356,47 +377,10 @@ class Control:
                 async with distance.timeout(ASK_TIMEOUT_S):
                     record = await self.registry.job(job)
                 if record and record.deleted:
-                    _existing(job, record)
+                    existing(job, record)
 
     async def ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
-        """One that has just been silent, and has not renewed its lease since, is not waited for again."""
-        (lease, revision, read_at), due_at = self._lease, now() + timeout_s
-        if lease is None or now() - read_at > LEASE_KEPT_S:
-            lease, revision = await self.registry.lease()
-            self._lease = lease, revision, now()
-        if lease is None or (revision == self._silence[0] and now() < self._silence[1]):
-            return None
-        began, leader, answer, was_only_late = now(), lease.leader, None, False
-        with contextlib.suppress(TimeoutError):
-            async with self.timeout(max(due_at - began, LEAST_TIMEOUT_S)):
-                answer = await ask(self.network, leader.address, request, None)
-            was_only_late = self._excuses.hear(leader.address)
-        if answer is None and now() - began >= LEAST_TIMEOUT_S and not was_only_late:
-            self._silence = revision, now() + SILENCE_KEPT_S
-        return answer
-
-    @property
-    def knows_a_leader(self) -> bool:
-        """After `ask_leader`, false only if no node has ever led."""
-        return self._lease[0] is not None
-
-    def timeout(self, seconds: float) -> contextlib.AbstractAsyncContextManager[None]:
-        """For work that needs the leader. Its wait for a core, and the client's distance, do not count."""
-
-        def is_excused(_: float) -> bool:
-            lease = self._lease[0]
-            return lease is not None and self._excuses.has_one(lease.leader.address, lease.leader.pid, now())
-
-        return fair_timeout(seconds, is_excused, distance.allowance_s)
-
-    def _noted(self, record: JobRecord, text: str) -> JobRecord:
-        return record.with_event(Event(self.wall_clock(), "note", text))
-
-
-def _existing(job: str, record: JobRecord | None) -> JobRecord:
-    if record is None or record.deleted:
-        raise InputError(f"there is no job {job}" if record is None else f"job {job} was deleted")
-    return record
+        return await self.link.ask(self.ledger_registry, request, timeout_s)
 
 
 def _named(members: Mapping[str, Member], name: str) -> set[str]:

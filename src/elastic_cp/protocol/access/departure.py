@@ -50,7 +50,7 @@ async def _announce(control: Control, own: Sequence[Member]) -> list[NodeStatus]
             return nodes
         else:
             await control.registry.update_roster(change)
-            await control.ask_leader(Nudge(None))
+            await control.ask_leader(Nudge())
 
 
 async def _sign_out(control: Control, own: Sequence[Member], declared: Declaration) -> None:

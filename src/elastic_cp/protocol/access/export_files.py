@@ -9,8 +9,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn
 
-from msgspec.structs import replace
-
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.component_order import kept_order
@@ -26,13 +24,13 @@ from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import (
     RENEW_HOLD_S,
     SUCCEEDED,
-    Hold,
     JobRecord,
     Layout,
     Manifest,
 )
 from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.jobs.edits import HoldVersion, ReleaseVersion, kept_version
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 
@@ -85,12 +83,8 @@ async def _export(
     key = secrets.token_hex(6)
 
     async def hold() -> JobRecord:
-        def change(record: JobRecord) -> JobRecord:
-            wanted = record.holds[key].version if key in record.holds else version
-            held = Hold(_manifest(record, wanted).version, control.wall_clock())
-            return replace(record, holds=record.holds | {key: held})
-
-        return await patience.with_ledger(partial(control.update, job, change))
+        edit = HoldVersion(key, version, control.wall_clock())
+        return await patience.with_ledger(partial(control.amend, job, edit))
 
     async def keep_holding() -> NoReturn:
         nonlocal version
@@ -99,17 +93,13 @@ async def _export(
             await asyncio.sleep(RENEW_HOLD_S)
             await hold()
 
-    def release(record: JobRecord) -> JobRecord:
-        holds = {other: held for other, held in record.holds.items() if other != key}
-        return replace(record, holds=holds).pruned()
-
     record = await patience.with_ledger(partial(control.job, job))
     # The last version of a job that has succeeded is kept until the job is deleted.
-    needs_hold = record.state not in SUCCEEDED or _manifest(record, version) is not record.latest
+    needs_hold = record.state not in SUCCEEDED or kept_version(record, version) is not record.latest
     if needs_hold:
         record = await hold()
         version = record.holds[key].version if key in record.holds else version
-    manifest, layout = _manifest(record, version), record.layout
+    manifest, layout = kept_version(record, version), record.layout
     assert layout is not None
     outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
 
@@ -134,7 +124,7 @@ async def _export(
     finally:
         if needs_hold:
             with contextlib.suppress(InputError, LedgerUnavailable):
-                await control.update(job, release)
+                await control.amend(job, ReleaseVersion(key))
 
 
 async def keep_connected(control: Control) -> None:
@@ -150,16 +140,6 @@ async def keep_connected(control: Control) -> None:
             if not placement.share_a_host(alive := await control.alive()):
                 await every(map(greet, alive))
         await asyncio.sleep(GREET_EVERY_S)
-
-
-def _manifest(record: JobRecord, version: int | None) -> Manifest:
-    kept = {manifest.version: manifest for manifest in record.manifests}
-    if not kept:
-        why = "changes a dataset, and fits nothing" if record.spec and record.spec.change else None
-        raise InputError(f"job {record.id} has no saved version; it {why or f'is {record.state}'}")
-    if version is not None and version not in kept:
-        raise InputError(f"job {record.id} keeps version {some(list(kept))}, and not version {version}")
-    return kept[max(kept) if version is None else version]
 
 
 class _Rendering:
@@ -194,7 +174,7 @@ class _Rendering:
             )
             if not left:
                 return
-            _manifest(await patience.with_ledger(partial(self._control.job, self._job)), self._version)
+            kept_version(await patience.with_ledger(partial(self._control.job, self._job)), self._version)
             if len(left) == before and patience.has_run_out:
                 shards = some(sorted(left))
                 raise ExportStalled(f"no copy of shard {shards} of version {self._version} can be reached")

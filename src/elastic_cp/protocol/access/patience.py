@@ -53,8 +53,11 @@ class Patience:
                 await asyncio.sleep(_ASK_WHY_EVERY_S)
                 why[:] = await explain()
 
+        def least_s() -> float:
+            return STALLED_AFTER_S + distance.allowance_s(STALLED_AFTER_S)
+
         async def run_out() -> Never:
-            while not (self.has_run_out and self.waited_s >= STALLED_AFTER_S + distance.allowance_s()):
+            while not (self.has_run_out and self.waited_s >= least_s()):
                 await asyncio.sleep(_TICK_S)
             raise Stalled("\n  ".join(["no answer from the ledger", *why]))
 

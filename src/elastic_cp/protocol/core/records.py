@@ -328,7 +328,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     id: str
     submitted_at: float
     spec: Spec | None
-    """None once the job is deleted. The record stays, so that a returning node learns of the deletion."""
+    """None once the job is deleted. Only earlier releases left such a record in the ledger."""
     said: InputOptions | None = None
     """The command's own options, once those of the spec have been completed from a dataset's."""
     timing: Timing | None = None
@@ -401,6 +401,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     writes: tuple[str, ...] = ()
     """Tokens of the latest writes, by which a writer that got no answer learns whether its swap landed."""
 
+    @classmethod
+    def of_deleted(cls, job: str) -> "JobRecord":
+        return cls(id=job, submitted_at=0.0, spec=None, state="cancelled", is_bare=True)
+
     @property
     def deleted(self) -> bool:
         return self.spec is None
@@ -415,6 +419,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_changing(self) -> bool:
         """Whether its work is that of a change, and not of a fit."""
         return bool(self.change and not self.pin)
+
+    @property
+    def place(self) -> tuple[int, float, str]:
+        """Sorts jobs in the order of their submission."""
+        return self.turn, self.submitted_at, self.id
 
     @property
     def party(self) -> Party:

@@ -3,15 +3,19 @@
 Each format has more fields than those before it, which are read as they stand. An earlier release would drop
 those fields at its next write, so it must meet no value of its format in a cluster that this release leads.
 And while an earlier release leads, nothing but the lease is written in this format, which would end it.
+
+Of a deleted job only the id stays, on a page with the others of its hour. So files go only on the word of a
+deletion that the ledger holds, and never for the lack of a record. A ledger that has gone back deletes less.
 """
 
 import asyncio
 import contextlib
 import functools
+import random
 import secrets
 import zlib
-from collections.abc import Awaitable, Callable, Container
-from typing import Any, Never, TypeAlias, TypeVar
+from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
+from typing import Any, Never, TypeAlias, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -23,10 +27,11 @@ from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.ledger_patience import renewed_by_answers
-from elastic_cp.protocol.core.ports import Entry, Ledger, LedgerUnavailable
-from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster
+from elastic_cp.protocol.core.mirror import HEAD, LISTED, MIRRORED, Mirror
+from elastic_cp.protocol.core.ports import PRESENT, Entry, Ledger, LedgerUnavailable, Refused
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster, Timing
 from elastic_cp.protocol.core.rollback import Rollback
-from elastic_cp.protocol.core.tasks import every, first, now
+from elastic_cp.protocol.core.tasks import few_at_a_time, first, now
 from elastic_cp.tensor.source import Schema
 
 T = TypeVar("T")
@@ -37,9 +42,12 @@ OnStall: TypeAlias = Callable[[str], None]
 """Is told the reason, every second for as long as the stall lasts."""
 
 FORMAT = 5
+LEASE_KEY = "seat"
 REMEMBERED_WRITES = 64
-REMEMBERED_KEYS = 16
-READS_AT_ONCE = 8
+REMEMBERED_TIMINGS = 64
+DECODED_AT_ONCE = 16
+JOBS_AT_ONCE = 32
+"""That one transaction creates or deletes."""
 RETRY_S = 0.2
 ANSWERS_A_WRITE = 4
 SLOWEST_BYTES_A_SECOND = 10_000
@@ -77,15 +85,15 @@ def decode(entry: Entry, kind: type[T]) -> T:
     return msgspec.msgpack.decode(zlib.decompress(entry.value[1:]), type=kind)
 
 
-def _record_or_complaint(entry: Entry, kind: type[T]) -> T | str:
-    try:
-        return decode(entry, kind)
-    except _UNREADABLE as error:
-        return str(error)
+def new_token() -> str:
+    """For a write that must be applied only once, however often it is tried."""
+    return secrets.token_hex(6)
 
 
-def _applied_once(change: Callable[[RecordT], RecordT]) -> Callable[[RecordT], RecordT]:
-    token = secrets.token_hex(6)
+def _applied_once(
+    change: Callable[[RecordT], RecordT], token: str | None = None
+) -> Callable[[RecordT], RecordT]:
+    token = token or new_token()
 
     def once(record: RecordT) -> RecordT:
         if token in record.writes or (changed := change(record)) is record:
@@ -110,6 +118,19 @@ def _standing(inputs: Inputs | None, record: JobRecord) -> Inputs | None:
     ):  # A refresh's add is written.
         return None
     return None if inputs and inputs.dataset and inputs.dataset.is_void_beside(record.pin) else inputs
+
+
+def _new_head() -> bytes:
+    return encode(secrets.token_hex(8))
+
+
+def _page_of(job: str) -> str:
+    """An id begins with its date and hour."""
+    return f"deleted/{job[:11]}"
+
+
+def _is_on(page: str | None, job: str) -> bool:
+    return f"\n{job}\n" in (page or "") and "\n" not in job
 
 
 def _key_of(record: JobRecord | DatasetRecord) -> str:
@@ -146,6 +167,33 @@ class _Write(msgspec.Struct, eq=False):
         return kind not in ("jobs", "inputs") or names[0] == job
 
 
+class _Draft:
+    """A transaction that holds only if nothing that it has read has changed."""
+
+    def __init__(
+        self, fetch: Callable[[str], Awaitable[Entry | None]], decoded: Callable[[str, Entry, Any], Any]
+    ) -> None:
+        self.expected: dict[str, int] = {}
+        self.values: dict[str, Any] = {}
+        """None removes the key."""
+        self._fetch, self._decoded = fetch, decoded
+        self._read: dict[str, Entry | None] = {}
+
+    async def read(self, key: str, kind: type[T]) -> T | None:
+        if key in self.values:
+            return cast(T | None, self.values[key])
+        if key not in self._read:
+            self._read[key] = await self._fetch(key)
+        entry = self._read[key]
+        self.expected[key] = entry.revision if entry else 0
+        return self._decoded(key, entry, kind) if entry else None
+
+    async def has(self, key: str) -> bool:
+        """If so, the transaction holds for as long as the key exists, whatever is written there."""
+        self.expected[key] = PRESENT if await self._fetch(key) else 0
+        return bool(self.expected[key])
+
+
 class Registry:
     """Retries while the ledger is unavailable: for `patience_s`, or without end if that is None."""
 
@@ -163,10 +211,9 @@ class Registry:
         self._failure = ""
         """Of the latest attempt that has ended."""
         self._ledger = ledger
-        self._written: dict[str, tuple[int, Any]] = {}
-        """By key, the revision and the value of the latest few writes. The next one then needs no read."""
-        self._scanned: dict[str, dict[str, tuple[int, Any]]] = {}
-        """By prefix and key, the records with their revisions, as they were when all were last read."""
+        self._mirror: Mirror | None = None
+        self._decoded: dict[str, tuple[bytes, Any]] = {}
+        """By key, the mirror's records of jobs and datasets, each with the value that it was decoded from."""
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._writes: list[_Write] = []
@@ -175,6 +222,40 @@ class Registry:
 
     def with_stall_timeout(self, timeout_s: float) -> "Registry":
         return _Stalling(self._ledger, max(timeout_s, STALLED_AFTER_S), self._explain, self._on_stall)
+
+    @contextlib.contextmanager
+    def mirrored(self, on_job: Callable[[JobRecord], None], on_void: Callable[[], None]) -> Iterator[None]:
+        """For a leader. `on_job` gets each job's record that it writes, and `on_void` is the mirror's."""
+
+        def on_write(key: str, entry: Entry | None) -> None:
+            if key.startswith("jobs/") and entry:
+                on_job(self._decode(key, entry, JobRecord))
+            elif key.startswith("jobs/"):
+                self._decoded.pop(key, None)
+                on_job(JobRecord.of_deleted(key.removeprefix("jobs/")))
+
+        self._mirror = mirror = Mirror(self._ledger, _new_head, on_write, on_void)
+        try:
+            yield
+        finally:
+            mirror.close()
+            if self._mirror is mirror:
+                self._mirror, self._decoded = None, {}
+
+    @property
+    def mirror(self) -> Mirror:
+        if self._mirror is None:
+            raise Refused("stale", "this node no longer leads")
+        return self._mirror
+
+    async def confirm(self, since: int | None = None) -> None:
+        """As the mirror's, by default as of now."""
+        mirror = self.mirror
+        since = since or mirror.moment()
+        await self._retry(lambda: mirror.confirm(since))
+
+    async def audit(self) -> None:
+        await self._retry(self.mirror.audit)
 
     @property
     def slowness_s(self) -> float:
@@ -201,10 +282,27 @@ class Registry:
         return [self._failure, *lines] if self._failure else lines
 
     async def job(self, job: str) -> JobRecord | None:
-        return await self._read(f"jobs/{job}", JobRecord)
+        """A deleted job has a record with only its id."""
+        if record := await self._read(f"jobs/{job}", JobRecord):
+            return record
+        return JobRecord.of_deleted(job) if await self.deleted_among([job]) else None
+
+    async def deleted_among(self, jobs: Iterable[str]) -> list[str]:
+        """Of jobs without a record. A leader answers as of its last confirmation."""
+        pages, deleted = dict[str, str | None](), []
+        for job in jobs:
+            if (key := _page_of(job)) not in pages:
+                entry = await self._retry(functools.partial(self._peek, key))
+                pages[key] = decode(entry, str) if entry else None
+            deleted += [job] * _is_on(pages[key], job)
+        return deleted
+
+    async def timings(self) -> list[Timing]:
+        """Of the latest fits that were deleted, oldest first."""
+        return await self._read("timings", list[Timing]) or []
 
     async def jobs(self) -> list[JobRecord]:
-        """In the order of submission, deleted ones included."""
+        """In the order of submission, with any that an earlier release has deleted."""
         records, unreadable = await self.readable_jobs()
         for job, why in unreadable.items():
             raise ElasticError(f"the record of job {job} cannot be read: {why}")
@@ -213,59 +311,106 @@ class Registry:
     async def readable_jobs(self) -> tuple[dict[str, JobRecord], dict[str, str]]:
         """By id and in that order; and why the others cannot be decoded."""
         records, unreadable = await self._read_all("jobs/", JobRecord)
-        records.sort(key=lambda record: (record.turn, record.submitted_at, record.id))
+        records.sort(key=lambda record: record.place)
         return {record.id: record for record in records}, unreadable
 
-    async def create_job(self, record: JobRecord, announce: Callable[[], None] = lambda: None) -> JobRecord:
-        """`announce` is called once the job may come to exist."""
-        numbered = _without_new_labels(replace(record, is_bare=True))
-        numbered = replace(numbered, turn=await self._swap("turn", int, lambda last: (last or 0) + 1))
-        announce()
-        return await self._swap(f"jobs/{record.id}", JobRecord, lambda found: found or numbered)
+    async def create_job(self, record: JobRecord) -> JobRecord:
+        return (await self.create_jobs([record]))[0]
 
-    async def update_job(self, job: str, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
-        """Applies `change` to the current record exactly once. If it raises, nothing is written."""
+    async def create_jobs(self, records: Sequence[JobRecord]) -> list[JobRecord]:
+        """JOBS_AT_ONCE at most. An id that is or was in use is not written, and gives the record it has."""
+        records = [_without_new_labels(replace(record, is_bare=True)) for record in records]
+
+        async def plan(draft: _Draft) -> list[JobRecord]:
+            created = []
+            for record in records:
+                found = await draft.read(key := f"jobs/{record.id}", JobRecord)
+                if found is None and _is_on(await draft.read(_page_of(record.id), str), record.id):
+                    found = JobRecord.of_deleted(record.id)
+                elif found is None:
+                    draft.values["turn"] = turn = (await draft.read("turn", int) or 0) + 1
+                    draft.values[key] = found = replace(record, turn=turn)
+                created.append(found)
+            return created
+
+        return await self._transact("turn", plan)
+
+    async def delete_jobs(
+        self, jobs: Collection[str], *, only_ended: bool = False, strays: Container[str] = ()
+    ) -> list[str]:
+        """JOBS_AT_ONCE at most. Returns those that are deleted, now or before. `strays` need no record."""
+
+        async def plan(draft: _Draft) -> list[str]:
+            deleted = []
+            for job in jobs:
+                record = await draft.read(f"jobs/{job}", JobRecord)
+                page = await draft.read(key := _page_of(job), str) or "\n"
+                if (record.ended or not only_ended) if record else job in strays:
+                    draft.values |= {f"jobs/{job}": None, f"inputs/{job}/": None}
+                    draft.values[key] = page = page if _is_on(page, job) else f"{page}{job}\n"
+                    if record and (timing := record.erased().timing):
+                        timings = await draft.read("timings", list[Timing]) or []
+                        draft.values["timings"] = [*timings, timing][-REMEMBERED_TIMINGS:]
+                deleted += [job] * _is_on(page, job)
+            return deleted
+
+        return await self._transact("deleted/", plan)
+
+    async def update_job(
+        self, job: str, change: Callable[[JobRecord], JobRecord], token: str | None = None
+    ) -> JobRecord:
+        """Applies `change` to the current record once for the token. If it raises, nothing is written."""
 
         def bare(record: JobRecord) -> JobRecord:
             new = change(record)
             return label_files.with_bare_paths(new) if new is not record and new.is_bare else new
 
-        once = _applied_once(bare)
+        once = _applied_once(bare, token)
 
-        def if_found(record: JobRecord | None) -> JobRecord:
-            if record is None:
-                raise InputError(f"there is no job {job}")
-            return once(record)
+        async def plan(draft: _Draft) -> JobRecord:
+            if (record := await draft.read(key := f"jobs/{job}", JobRecord)) is None:
+                if not _is_on(await draft.read(_page_of(job), str), job):
+                    raise InputError(f"there is no job {job}")
+                change(record := JobRecord.of_deleted(job))
+            elif (new := once(record)) is not record:
+                draft.values[key] = record = new
+            return record
 
-        return await self._swap(f"jobs/{job}", JobRecord, if_found)
+        return await self._transact(f"jobs/{job}", plan)
 
     async def inputs(self, record: JobRecord) -> Inputs | None:
-        return _standing(await self._read(f"inputs/{record.id}/{record.run}", Inputs), record)
+        """A deleted job has no sources."""
+        found = await self._read(f"inputs/{record.id}/{record.run}", Inputs)
+        return _ERASED if not found and await self.deleted_among([record.id]) else _standing(found, record)
 
     async def fix_inputs(self, record: JobRecord, inputs: Inputs) -> Inputs:
         """The first list to be written stands, unless a later epoch has pinned the dataset anew."""
         key, inputs = f"inputs/{record.id}/{record.run}", label_files.bare_inputs(inputs)
-        fixed = await self._swap(key, Inputs, lambda found: _standing(found, record) or inputs)
-        if inputs.sources and not fixed.sources:
-            raise InputError(f"job {record.id} was deleted")
-        return fixed
 
-    async def erase_inputs(self, record: JobRecord) -> None:
-        """Of a deleted job. Also where there is no list yet, so that a listing that ends later fixes none."""
-        for key in (f"inputs/{record.id}/{run}" for run in range(record.run + 1)):
-            await self._swap(key, Inputs, lambda found: found if found == _ERASED else _ERASED)
+        async def plan(draft: _Draft) -> Inputs:
+            fixed = _standing(await draft.read(key, Inputs), record)
+            if not await draft.has(f"jobs/{record.id}") or (fixed and inputs.sources and not fixed.sources):
+                raise InputError(f"job {record.id} was deleted")
+            if fixed is None:
+                draft.values[key] = fixed = inputs
+            return fixed
+
+        return await self._transact(key, plan)
 
     async def strip_inputs(self, record: JobRecord) -> None:
         """For the migration. Up to format 4 they had whole paths, and the filters of the job's dataset."""
 
-        def bare(found: Inputs | None) -> Inputs:
-            if found and (read := found.dataset) and label_files.has_labels(read.options):
+        def bare(found: Inputs) -> Inputs:
+            if (read := found.dataset) and label_files.has_labels(read.options):
                 return replace(found, dataset=replace(read, options=label_files.bare(read.options)))
-            return label_files.bare_inputs(found) if found and not found.is_bare else found or _ERASED
+            return label_files.bare_inputs(found) if not found.is_bare else found
+
+        async def plan(key: str, draft: _Draft) -> None:
+            if (found := await draft.read(key, Inputs)) and (new := bare(found)) is not found:
+                draft.values[key] = new
 
         for key in (f"inputs/{record.id}/{run}" for run in range(record.run + 1)):
-            if (found := await self._read(key, Inputs)) and bare(found) is not found:
-                await self._swap(key, Inputs, bare)
+            await self._transact(key, functools.partial(plan, key))
 
     async def long_lists(self, job: str) -> tuple[list[str], dict[str, str]]:
         """For the migration: those of format 4, and their pieces by name."""
@@ -308,9 +453,15 @@ class Registry:
 
     async def migrate(self) -> None:
         """For each new leader. Rewrites the jobs of earlier releases, whose clients are then refused."""
+
+        async def rewrite(key: str, draft: _Draft) -> None:
+            if found := await draft.read(key, JobRecord):
+                draft.values[key] = found
+
         if await self._read("migrated", int) != FORMAT:
-            for record in (await self.readable_jobs())[0].values():
-                await self._swap(f"jobs/{record.id}", JobRecord, lambda found: replace(found or record))  # noqa: B023
+            keys = [f"jobs/{job}" for job in (await self.readable_jobs())[0]]
+            rewrites = (self._transact(key, functools.partial(rewrite, key)) for key in keys)
+            await few_at_a_time(rewrites, JOBS_AT_ONCE)
             await self._swap("migrated", int, lambda _: FORMAT)
 
     async def roster(self) -> Roster:
@@ -367,19 +518,19 @@ class Registry:
 
     async def lease(self) -> tuple[Lease | None, int]:
         """The lease and its revision."""
-        return self._lease(await self._retry(lambda: self._ledger.read("seat")))
+        return self._lease(await self._retry(lambda: self._ledger.read(LEASE_KEY)))
 
     async def peek_lease(self) -> tuple[Lease | None, int]:
         """The same in one cheap attempt, unless that meets a damaged copy."""
-        entry = await self._ledger.peek("seat")
+        entry = await self._ledger.peek(LEASE_KEY)
         with contextlib.suppress(*_UNREADABLE):
             return self._lease(entry)
-        return self._lease(await self._ledger.read("seat"))
+        return self._lease(await self._ledger.read(LEASE_KEY))
 
     async def claim_lease(self, lease: Lease, revision: int) -> int | None:
         """One attempt. None if it lost or is undecided: read the lease to learn more."""
         try:
-            return await self._timed(self._ledger.swap("seat", revision, encode(lease)))
+            return await self._timed(self._ledger.swap(LEASE_KEY, revision, encode(lease)))
         except LedgerUnavailable:
             return None
 
@@ -389,39 +540,50 @@ class Registry:
 
     async def _require_this_release(self) -> None:
         if not self._may_write:
-            self._lease(await self._ledger.read("seat"))
+            self._lease(await self._ledger.read(LEASE_KEY))
         if not self._may_write:
             raise LedgerUnavailable(
                 "an earlier release led this cluster last; upgrade and start its machines"
             )
 
+    async def entry(self, key: str) -> Entry | None:
+        async def attempt() -> Entry | None:
+            if (mirror := self._mirror) and key.startswith(MIRRORED):
+                await mirror.confirm(mirror.moment())
+            return await self._peek(key)
+
+        return await self._retry(attempt)
+
     async def _read(self, key: str, kind: type[T]) -> T | None:
-        entry = await self._retry(lambda: self._ledger.read(key))
-        return decode(entry, kind) if entry else None
+        return self._decode(key, entry, kind) if (entry := await self.entry(key)) else None
+
+    async def _peek(self, key: str) -> Entry | None:
+        source = self._mirror.peek if self._mirror and key.startswith(MIRRORED) else self._ledger.read
+        return await source(key)
+
+    def _decode(self, key: str, entry: Entry, kind: type[T]) -> T:
+        if not (self._mirror and key.startswith(LISTED)):
+            return decode(entry, kind)
+        if self._decoded.get(key, (None,))[0] != entry.value:
+            self._decoded[key] = entry.value, decode(entry, kind)
+        return cast(T, self._decoded[key][1])
 
     async def _read_all(self, prefix: str, kind: type[RecordT]) -> tuple[list[RecordT], dict[str, str]]:
-        """Only what has changed is fetched."""
-        known, entries = self._scanned.get(prefix), dict[str, Entry | None]()
-        if known is not None:
-            revisions = await self._retry(lambda: self._ledger.revisions(prefix))
-            known = {key: each for key, each in known.items() if each[0] == revisions.get(key)}
-            changed = [key for key in revisions if key not in known]
-            for at in range(0, len(changed), READS_AT_ONCE):
-                keys = changed[at : at + READS_AT_ONCE]
-                found = await every(self._retry(functools.partial(self._ledger.read, key)) for key in keys)
-                entries |= zip(keys, found, strict=True)
-        else:
-            known = {}
-            entries |= await self._retry(lambda: self._ledger.scan(prefix))
-        for key, entry in entries.items():
-            if entry:
-                known[key] = entry.revision, _record_or_complaint(entry, kind)
+        async def attempt() -> Mapping[str, Entry]:
+            if (mirror := self._mirror) is None:
+                return await self._ledger.scan(prefix)
+            await mirror.confirm(mirror.moment())
+            return dict(await mirror.listing(prefix))
+
+        records, unreadable, rest_at = dict[str, RecordT](), dict[str, str](), 0
+        for key, entry in (await self._retry(attempt)).items():
+            known = self._decoded.get(key)
+            try:
+                records[key] = self._decode(key, entry, kind)
+            except _UNREADABLE as error:
+                unreadable[key.removeprefix(prefix)] = str(error)
+            if known is not self._decoded.get(key) and (rest_at := rest_at + 1) % DECODED_AT_ONCE == 0:
                 await asyncio.sleep(0)  # A leader must go on answering heartbeats.
-        self._scanned[prefix] = known
-        unreadable = {
-            key.removeprefix(prefix): why for key, (_, why) in known.items() if isinstance(why, str)
-        }
-        records = {key: each for key, (_, each) in known.items() if isinstance(each, kind)}
         return await self._rightly_placed(records, kind), unreadable
 
     async def _rightly_placed(self, listed: dict[str, RecordT], kind: type[RecordT]) -> list[RecordT]:
@@ -429,40 +591,67 @@ class Registry:
         placed = {key: each for key, each in listed.items() if key == _key_of(each)}
         others = [listed[key] for key in sorted(listed.keys() - placed.keys())]
         for key in map(_key_of, others):  # Another member may have a sound copy.
-            if key not in placed and (found := await self._read(key, kind)):
-                placed[key] = found
+            if key not in placed and (found := await self._retry(functools.partial(self._ledger.read, key))):
+                placed[key] = decode(found, kind)
         self.misplaced.update(each.id for each in others)
         self.misplaced.difference_update(each.id for each in placed.values())
         return list(placed.values())
 
     async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
-        async def write(revision: int, new: T) -> T | None:
-            stored = _bounded(new)
-            pending.sending_s = len(stored) / SLOWEST_BYTES_A_SECOND
-            if not (written := await self._ledger.swap(key, revision, stored)):
-                return None
-            self._written = dict([*self._written.items(), (key, (written, new))][-REMEMBERED_KEYS:])
+        async def plan(draft: _Draft) -> T:
+            if (new := change(old := await draft.read(key, kind))) is not old:
+                draft.values[key] = new
             return new
 
-        async def attempt() -> T | None:
-            await self._require_this_release()
-            if last := self._written.pop(key, None):
-                # Only a swap that succeeds shows that the value was current.
-                with contextlib.suppress(Exception):
-                    if (new := change(last[1])) is not last[1] and await write(last[0], new):
-                        return new
-            entry = await self._ledger.read(key)
-            old = decode(entry, kind) if entry else None
-            new = change(old)
-            return new if new is old else await write(entry.revision if entry else 0, new)
+        return await self._transact(key, plan)
 
-        self._writes.append(pending := _Write(key, now()))
+    async def _transact(self, name: str, plan: Callable[[_Draft], Awaitable[T]]) -> T:
+        """Repeats the plan until its draft is committed, or writes nothing. `name` is its main key."""
+
+        async def guess(key: str) -> Entry | None:
+            return None if key.startswith("inputs/") else await self._peek(key)
+
+        async def attempt() -> tuple[T] | None:
+            await self._require_this_release()
+            if (mirror := self._mirror) and name.startswith((*MIRRORED, "inputs/")):
+                # Only a commit that succeeds shows that the copy was current.
+                draft = _Draft(guess, self._decode)
+                try:
+                    outcome = await plan(draft)
+                except LedgerUnavailable:
+                    raise
+                except Exception:
+                    draft.values.clear()
+                if draft.values and await self._commit(draft, pending):
+                    return (outcome,)
+                await mirror.confirm(mirror.moment())
+            outcome = await plan(draft := _Draft(self._peek, self._decode))
+            return (outcome,) if not draft.values or await self._commit(draft, pending) else None
+
+        self._writes.append(pending := _Write(name, now()))
         try:
-            while (written := await self._retry(attempt)) is None:
-                pass
+            while (done := await self._retry(attempt)) is None:
+                if self._patience_s is not None:  # Many clients may want one key.
+                    await asyncio.sleep(
+                        random.Random(new_token()).uniform(0, min(now() - pending.began, 1.0))
+                    )
         finally:
             self._writes.remove(pending)
-        return written
+        return done[0]
+
+    async def _commit(self, draft: _Draft, pending: _Write) -> bool:
+        values = {key: None if value is None else _bounded(value) for key, value in draft.values.items()}
+        pending.sending_s = sum(len(value or b"") for value in values.values()) / SLOWEST_BYTES_A_SECOND
+        if any(key.startswith(MIRRORED) for key in values):
+            if self._mirror is None:
+                return bool(await self._ledger.commit(draft.expected, values | {HEAD: _new_head()}))
+            for key, value in values.items():
+                if value and key.startswith(LISTED):
+                    self._decoded[key] = value, draft.values[key]
+            return await self._mirror.commit(draft.expected, values)
+        if len(draft.expected) == 1 and (value := values[key := pending.key]):
+            return bool(await self._ledger.swap(key, draft.expected[key], value))
+        return bool(await self._ledger.commit(draft.expected, values))
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
         """Nothing tells a slow ledger from one without a majority, so its silence shows, but ends nothing."""
@@ -472,7 +661,7 @@ class Registry:
 
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")
-        patience_s = self._patience_s and self._patience_s + distance.allowance_s()
+        patience_s = self._patience_s and self._patience_s + distance.allowance_s(self._patience_s)
         try:
             async with asyncio.timeout(patience_s) as limit:
                 while True:
@@ -491,7 +680,8 @@ class Registry:
         try:
             answer, self._failure = await call, ""
         except LedgerUnavailable:
-            self._written.clear()  # If it has gone back meanwhile, it gives their revisions to other values.
+            if self._mirror:
+                self._mirror.doubt()
             raise
         if (took_s := now() - began) >= self.slowness_s:
             self._slowest_s, self._slowest_until = took_s, now() + SLOWNESS_REMEMBERED_S

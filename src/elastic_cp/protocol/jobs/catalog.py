@@ -6,10 +6,13 @@ delete until it has been compared with the ledger. Nor does it while a `Rollback
 """
 
 import asyncio
+import contextlib
+import itertools
 import logging
 import math
+import weakref
+from collections import deque
 from collections.abc import Callable, Iterator
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -18,19 +21,17 @@ from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import ID_PREFIX, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Refused
 from elastic_cp.protocol.core.records import ACTIVE, HOLD_S, RENEW_HOLD_S, SUCCEEDED, Hold, JobRecord
-from elastic_cp.protocol.core.registry import RecordT, Registry, follows
+from elastic_cp.protocol.core.registry import JOBS_AT_ONCE, RecordT, Registry, follows
 from elastic_cp.protocol.core.rollback import Rollback
-from elastic_cp.protocol.core.tasks import Signal, every, first, now
-from elastic_cp.protocol.jobs import messages as m
+from elastic_cp.protocol.core.tasks import Signal, both, now
 from elastic_cp.protocol.nodes.membership import Membership
-from elastic_cp.protocol.storage.messages import Retention, Sweep
+from elastic_cp.protocol.storage.messages import Retention, Sweep, SweepNews
 
 RESCAN_EVERY_S = 5.0
-"""Clients nudge the leader after they write, so this only covers a lost nudge."""
-GATHER_NEWS_S = 0.25
-"""A client that hears of a write reads the record, which costs the ledger as much as the write did."""
-
-ERASED_AT_A_TURN = 32
+"""A scan reads three keys, unless another node or a client has written."""
+AUDIT_EVERY_S, AUDIT_S_A_JOB = 60.0, 0.02
+"""An audit lists every key, so it is as rare as keeps its share of the time the same."""
+REMEMBERED_CHANGES = 4096
 OUTAGE_S = 1.5
 """The leader hears from the ledger twice a second. No ledger stops, goes back and serves again so quickly."""
 
@@ -61,6 +62,8 @@ class Catalog:
     ) -> None:
         """`learn` passes a record to this catalog, and to whoever else needs it."""
         self.records: dict[str, JobRecord] = {}
+        """Without the deleted ones."""
+        self.unended: dict[str, JobRecord] = {}
         self.unreadable: dict[str, str] = {}
         """Why, by job. These are left as they are, with their files."""
         self.datasets: dict[str, DatasetRecord] = {}
@@ -84,7 +87,14 @@ class Catalog:
         """For each job, since when its holds have been as they are."""
         self._serial, self._kept_files = 0, False
         self._tell = learn
-        self._erased: set[str] = set()
+        self._old_deletions: dict[str, None] = {}
+        """Jobs that an earlier release has deleted, and whose records are still in the ledger."""
+        self._changes: deque[tuple[int, str, Retention]] = deque(maxlen=REMEMBERED_CHANGES)
+        self._all_changed_in = 0
+        """These two by serial."""
+        self._awaited = weakref.WeakValueDictionary[str, Signal]()
+        self._generation, self._audited_at = -1, now()
+        """That is the mirror's, when all jobs were last taken from it."""
         self._asked_about: set[str] = set()
         self._scanning = asyncio.Lock()
         self._heard_at = self._outage_until = now()
@@ -98,8 +108,13 @@ class Catalog:
         return f"{self._term}.{self._serial}"
 
     def sweep_again(self) -> None:
-        """For files that an upload may have brought after their job was deleted."""
+        """Has every node ask about all its jobs."""
         self._serial += 1
+        self._all_changed_in = self._serial
+
+    def job(self, job: str) -> JobRecord:
+        """Of an id that the catalog has had."""
+        return self.records.get(job) or JobRecord.of_deleted(job)
 
     def heard_from_ledger(self) -> None:
         """It has shown that the lease is as this leader left it."""
@@ -110,22 +125,48 @@ class Catalog:
         self._heard_at = now()
 
     async def retentions(self, request: Sweep) -> dict[str, Retention]:
-        if not request.catalog.startswith(f"{self._term}."):
+        await self._until_safe_to_sweep(request.catalog)
+        datasets = {each.id for each in self.datasets.values()}
+        unknown = [job for job in request.jobs if job not in self.records and job not in datasets]
+        deleted = await self._registry.deleted_among(unknown)
+        await self._until_safe_to_sweep(request.catalog)
+        self._asked_about.update(set(unknown).difference(deleted))
+        if self.rollback.lost:
+            return {}
+        found = {job: self._retentions[job] for job in request.jobs if job in self._retentions}
+        found |= {job: retention(JobRecord.of_deleted(job)) for job in (*deleted, *self._old_among(unknown))}
+        return self._keeping_lists(found)
+
+    async def changed_retentions(self, request: SweepNews) -> dict[str, Retention] | None:
+        await self._until_safe_to_sweep(request.catalog)
+        term, _, serial = request.since.partition(".")
+        oldest = max(self._all_changed_in, self._serial - REMEMBERED_CHANGES)
+        if term != str(self._term) or int(serial) < oldest or self.rollback.lost:
+            return None
+        later = list(itertools.takewhile(lambda each: each[0] > int(serial), reversed(self._changes)))
+        return self._keeping_lists({job: kept for _, job, kept in reversed(later)})
+
+    def _old_among(self, jobs: list[str]) -> list[str]:
+        return [job for job in jobs if job in self._old_deletions]
+
+    def _keeping_lists(self, found: dict[str, Retention]) -> dict[str, Retention]:
+        return (
+            {job: replace(own, keeps_lists=True) for job, own in found.items()} if self._kept_files else found
+        )
+
+    async def _until_safe_to_sweep(self, catalog: str) -> None:
+        if not catalog.startswith(f"{self._term}."):
             raise Refused("stale", "the asker follows another leader")
         if now() - self._heard_at > OUTAGE_S:
             await self.scan()
         elif self._scan_began_at < self._outage_until:
             await self.scan(self._outage_until)
-        self._asked_about.update(request.jobs)
-        if self.rollback.lost:
-            return {}
-        known = (job for job in request.jobs if job in self._retentions)
-        return {job: replace(self._retentions[job], keeps_lists=self._kept_files) for job in known}
 
     def strays(self) -> list[str]:
         """Their files are never deleted unasked: a later log or backup may yet bring the jobs back."""
-        known = {*self.records, *self.unreadable, *(each.id for each in self.datasets.values())}
-        strays = sorted(self._asked_about - known)
+        known = {*self.unreadable, *(each.id for each in self.datasets.values())}
+        strays = sorted(job for job in self._asked_about - known if job not in self.records)
+        strays = [job for job in strays if job not in self._old_deletions]
         return [each for each in strays if not (self.unreadable_datasets and each.startswith(ID_PREFIX))]
 
     def expired_holds(self, job: str) -> list[tuple[str, Hold]]:
@@ -139,24 +180,59 @@ class Catalog:
 
     def learn(self, record: JobRecord) -> bool:
         """Takes in a record that was just read or written. False if it is no news."""
-        known = self.records.get(record.id)
-        if known is not None and known.serial >= record.serial:
+        job, known = record.id, self.records.get(record.id)
+        is_held = self._registry.mirror.holds(f"jobs/{job}")
+        if record.deleted:
+            self._forget(known.erased() if known else record, is_held=is_held)
+        elif not is_held or (known is not None and known.serial >= record.serial):
             return False
-        if known is None and self.is_whole:
-            self.on_new(record.id, self._members.generation)
+        else:
+            self._keep(record, known)
         if known and known.change and (record.ended > known.ended or record.is_added):
             self.dataset_may_have_changed.notify()
-        kept, self.records[record.id] = retention(record), record
-        self._written_at[record.id] = self._members.clock
-        seen = self._holds_seen.get(record.id, {})
-        self._holds_seen[record.id] = {
-            hold: seen.get(hold, self._members.clock) for hold in record.holds.items()
-        }
-        if kept != self._retentions.get(record.id):
-            self._retentions[record.id] = kept
-            self._serial += 1
+        if awaited := self._awaited.get(job):
+            awaited.notify()
         self.changed.notify()
         return True
+
+    def _keep(self, record: JobRecord, known: JobRecord | None) -> None:
+        job, kept = record.id, retention(record)
+        if known is None and self.is_whole:
+            self.on_new(job, self._members.generation)
+        self.records[job] = record
+        if record.ended:
+            self.unended.pop(job, None)
+        else:
+            self.unended[job] = record
+        self._written_at.pop(job, None)
+        if record.uploading:
+            self._written_at[job] = self._members.clock
+        seen = self._holds_seen.pop(job, {})
+        if record.holds:
+            self._holds_seen[job] = {own: seen.get(own, self._members.clock) for own in record.holds.items()}
+        if kept != self._retentions.get(job):
+            self._retentions[job] = kept
+            self._note_change(job, kept)
+
+    def _forget(self, record: JobRecord, *, is_held: bool) -> None:
+        for each in (self.records, self.unended, self._retentions, self._written_at, self._holds_seen):
+            each.pop(record.id, None)
+        self._old_deletions.pop(record.id, None)
+        self._asked_about.discard(record.id)
+        if is_held:
+            self._old_deletions[record.id] = None
+        self._note_change(record.id, retention(record))
+
+    def _note_change(self, job: str, kept: Retention) -> None:
+        self._serial += 1
+        self._changes.append((self._serial, job, kept))
+
+    def tell(self, record: JobRecord) -> None:
+        """Passes a record of the ledger to whoever needs it."""
+        try:
+            self._tell(record)
+        except Exception as error:
+            self.unreadable[record.id] = ascii(error)
 
     async def update_dataset(
         self, name: str, change: Callable[[DatasetRecord], DatasetRecord]
@@ -179,35 +255,50 @@ class Catalog:
             self.datasets[record.name] = record
             self.changed.notify()
 
-    async def await_change(self, request: m.AwaitChange) -> bool:
-        def has_changed() -> bool:
-            return request.job in self.records and self.records[request.job].serial > request.serial
+    async def await_write(self, job: str, condition: Callable[[], bool], at_most_s: float) -> None:
+        """Returns early if the condition holds, now or after a write of the job's record."""
+        written = self._awaited.setdefault(job, Signal())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(at_most_s):
+                await written.until(condition)
 
-        ended = self.changed.until(lambda: has_changed() and self.records[request.job].ended)
-        gathered = every([self.changed.until(has_changed), asyncio.sleep(GATHER_NEWS_S)])
-        await first(ended, gathered, asyncio.sleep(request.at_most_s))
-        return has_changed()
+    async def confirm(self, since: int | None = None) -> None:
+        """Returns once `records` has every write that ended before that moment of the mirror, or now."""
+        await self._registry.confirm(since)
+        if self._generation != self._registry.mirror.generation:
+            await self.scan()
+
+    async def audit_if_due(self) -> None:
+        every_s = RESCAN_EVERY_S if self.unreadable or self.unreadable_datasets else AUDIT_EVERY_S
+        if now() - self._audited_at >= max(every_s, AUDIT_S_A_JOB * len(self.records)):
+            await self._registry.audit()
+            self._audited_at = now()
 
     async def scan(self, since: float | None = None) -> None:
-        """Returns once a reading of all records has ended that began no earlier than `since`, or than now."""
+        """Returns once a comparison with the ledger has ended that began no earlier than `since`, or now."""
         since = now() if since is None else since
         async with self._scanning:
             if self._scan_began_at > since:
                 return
-            began, before, datasets_before = now(), dict(self.records), dict(self.datasets)
-            registry, generation = self._registry, self._members.generation
-            read: list[Any] = await every(
-                [registry.readable_jobs(), registry.rollback(), registry.readable_datasets()]
+            began, datasets_before = now(), dict(self.datasets)
+            registry, mirror, generation = self._registry, self._registry.mirror, self._members.generation
+            rollback, (datasets, self.unreadable_datasets) = await both(
+                registry.rollback(), registry.readable_datasets()
             )
-            (found, self.unreadable), rollback, (datasets, self.unreadable_datasets) = read
+            found, losses, of_mirror = dict[str, JobRecord](), list[str](), mirror.generation
+            if of_mirror != self._generation:
+                before = dict(self.records)
+                found, self.unreadable = await registry.readable_jobs()
+                for job in await registry.deleted_among(before.keys() - found.keys()):
+                    found[job] = JobRecord.of_deleted(job)
+                    del before[job]
+                losses += self._losses("job", before, found, self.unreadable)
             # After the records, so that no sweep acts on one that is younger than `keep-files`.
             if datasets or any(each.startswith(ID_PREFIX) for each in self._asked_about):
                 self.files_kept = await registry.files_kept()
-            if losses := [
-                *self._losses("job", before, found, self.unreadable),
-                *self._losses("dataset", datasets_before, datasets, self.unreadable_datasets),
-            ]:
-                await self._end_leader(next(filter(None, losses), ""))
+            losses += self._losses("dataset", datasets_before, datasets, self.unreadable_datasets)
+            if losses or mirror.has_gone_back:
+                await self._end_leader(next(filter(None, losses), "" if losses else "a write"))
             if rollback.lost and self.is_whole and not self.rollback.lost:  # Another node has noticed it.
                 await self._end_leader(rollback.lost)
             if self.rollback.lost and not rollback.lost:
@@ -219,11 +310,12 @@ class Catalog:
                 self._kept_files = self.keeps_files
                 self.sweep_again()
             for record in found.values():
-                try:
-                    self._tell(record)
-                except Exception as error:
-                    self.unreadable[record.id] = ascii(error)
+                self.tell(record)
+            if of_mirror != self._generation:  # Strays may have been deleted.
+                self._asked_about.difference_update(await registry.deleted_among(list(self._asked_about)))
+                self.sweep_again()
             self.is_whole, self._scan_began_at, self._scan_began_in = True, began, generation
+            self._generation = of_mirror
             self.changed.notify()
 
     def _losses(
@@ -241,24 +333,22 @@ class Catalog:
         await asyncio.Future()
 
     async def finish_deletions(self) -> None:
-        """A client can die between a job's record and its list of files. The latest deletions come first."""
-        waiting = [r for r in reversed(self.records.values()) if r.deleted and r.id not in self._erased]
-        for record in waiting[:ERASED_AT_A_TURN]:
-            await self._registry.erase_inputs(record)
-            self._erased.add(record.id)
+        """Removes the records that an earlier release has left of deleted jobs."""
+        while self._old_deletions and not self.rollback.lost:
+            jobs = list(itertools.islice(self._old_deletions, JOBS_AT_ONCE))
+            await self._registry.delete_jobs(jobs)
+            for job in jobs:
+                self._old_deletions.pop(job, None)
 
     def abandoned_uploads(self) -> list[str]:
         """Nobody may ever learn the id of a job whose client died while it sent the files."""
-        uploading = (job for job, record in self.records.items() if record.uploading)
-        return [job for job in uploading if self._has_lapsed(self._written_at[job])]
+        return [job for job, written_at in self._written_at.items() if self._has_lapsed(written_at)]
 
     async def delete_upload(self, job: str) -> None:
         if job not in self.abandoned_uploads():
             return
         upload = self.records[job]
         log.info("job %s is deleted, since its upload has stopped", upload.id)
-        self.learn(
-            await self._registry.update_job(
-                upload.id, lambda record: record.erased() if record.serial == upload.serial else record
-            )
+        await self._registry.update_job(
+            upload.id, lambda record: record.erased() if record.serial == upload.serial else record
         )

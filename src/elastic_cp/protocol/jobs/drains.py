@@ -91,7 +91,7 @@ class Drains:
         if self._changing and (changing := self._may_be_changed()) != self._changing:
             await self._catalog.scan()
             self._changing = changing | self._may_be_changed()
-        reading = {(r.id, r.run): r for r in self._catalog.records.values() if _may_read_input(r)}
+        reading = {(r.id, r.run): r for r in self._catalog.unended.values() if _may_read_input(r)}
         if reading:
             changed = (await self._cluster.registry.folders()).changes
             self._folders = self._cluster.host.declared.changed_by(changed).folders
@@ -102,7 +102,7 @@ class Drains:
 
     def wants_mounts(self) -> set[tuple[str, ...]]:
         """The paths in shared folders of each job that came before the drain, and has yet to list them."""
-        records = self._catalog.records.values() if self._drained() else ()
+        records = self._catalog.unended.values() if self._drained() else ()
         unlisted = (each for each in records if _may_read_input(each) and each.id in self._earlier)
         wanted = {self._shared_paths(each) for each in unlisted if (each.id, each.run) not in self._inputs}
         return wanted - {()}
@@ -118,6 +118,10 @@ class Drains:
                 drained = placement.by_machine(list(filter(members.is_alive, self._drained())))
                 found = await last_mounts.needed(self._cluster, paths, [own[0] for own in drained], staying)
                 self._last_to_mount[paths] = asked_in, now() + ASK_AGAIN_S, found
+
+    @property
+    def are_under_way(self) -> bool:
+        return bool(self._drained())
 
     def closed_to(self, record: JobRecord | DatasetRecord) -> Closed:
         serial = self._members.drain_serial
@@ -234,11 +238,11 @@ class Drains:
             reason = "may have files on it"
         else:
             return None
-        return None if isinstance(record, JobRecord) and record.deleted else reason
+        return reason
 
     def _may_be_changed(self) -> set[str]:
         """By a job that had begun. Its commit may land after its end, for as long as its claim stands."""
-        records = (self._catalog.records[job] for job in self._begun)
+        records = map(self._catalog.job, self._begun)
         changes = (each.change for each in records if not each.ended)
         claims = ((name, each.claimed_by) for name, each in self._catalog.datasets.items())
         claimed = {name for name, epoch in claims if epoch and epoch.job in self._begun}

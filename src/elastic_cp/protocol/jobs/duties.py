@@ -4,6 +4,7 @@ The next leader would meet the same record, so the whole cluster would stand sti
 """
 
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -42,6 +43,10 @@ class Rota:
     def is_due(self, key: str, occasion: object) -> bool:
         last, due_at = self._last.get(key, (None, 0.0))
         return key not in self._under_way and (last != occasion or self._clock() >= due_at)
+
+    def rests(self, key: str, occasion: object) -> bool:
+        """Whether only a new occasion would make it due."""
+        return key not in self._under_way and self._last.get(key) == (occasion, math.inf)
 
     def make_due(self, key: str) -> None:
         """Also after a turn that is under way, which may have looked too early."""

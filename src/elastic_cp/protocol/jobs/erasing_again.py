@@ -70,7 +70,7 @@ class ErasingAgain:
         return next((name for name in self._catalog.datasets if record.spec.inputs == (PREFIX + name,)), None)
 
     def _changed_by(self, job: str) -> str | None:
-        record = self._catalog.records[job]
+        record = self._catalog.job(job)
         name = record.change.dataset if record.change and not record.ended else None
         return name if name in self._catalog.datasets else None
 

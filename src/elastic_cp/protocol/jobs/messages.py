@@ -1,16 +1,23 @@
-"""What clients ask of the leader."""
+"""What clients ask of the leader. `job_service.py` answers the requests about jobs."""
 
 import msgspec
 
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.ports import Member, Request
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.jobs.edits import Edit, existing
+
+GATHER_S, HOLD_S = 0.25, 1.25
+"""How long a `Look` waits for a job to end, and for one that stands still to change."""
+VOUCH_S = 3.0
+"""How long the leader waits for the ledger to confirm its copy. With the two above it is under 5 s."""
+NO_LEDGER = "the nodes cannot reach the ledger"
 
 
 class Nudge(Request[None], frozen=True):
-    """A client has written to the ledger: to a job's record, or else to the roster."""
-
-    job: str | None
+    """An operator's command has written to the roster."""
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -36,8 +43,6 @@ class ListNodes(Request[list[NodeStatus]], frozen=True):
 
 
 class Overview(msgspec.Struct, frozen=True):
-    unended: tuple[str, ...]
-    """Jobs, oldest first."""
     strays: tuple[str, ...]
     """Jobs whose files nodes hold, and which the ledger does not know since it went back."""
     troubles: tuple[str, ...]
@@ -46,7 +51,7 @@ class Overview(msgspec.Struct, frozen=True):
 
 
 class GetOverview(Request[Overview], frozen=True):
-    """Spares a client the reading of every job that has ever run."""
+    pass
 
 
 class WhyUnready(Request[str], frozen=True):
@@ -80,13 +85,69 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """In the queue, or for its nodes' cores."""
 
 
-class AwaitChange(Request[bool], frozen=True):
-    """Answered after a later write to the job's record, and at once if that ends it. False if none came."""
+class Submit(Request[JobRecord | float], frozen=True):
+    """Answered with the record that has this id, or with the seconds after which to try again."""
+
+    record: JobRecord
+
+    async def carry_out(self, registry: Registry) -> JobRecord | float:
+        return await registry.create_job(self.record)
+
+
+class Amend(Request[JobRecord], frozen=True):
+    """The edit is applied once for the token."""
 
     job: str
-    serial: int
-    at_most_s: float
+    edit: Edit
+    token: str
+
+    async def carry_out(self, registry: Registry) -> JobRecord:
+        def change(record: JobRecord) -> JobRecord:
+            return self.edit.apply(existing(self.job, record))
+
+        return await registry.update_job(self.job, change, self.token)
 
 
-class GetProgress(Request[Progress | None], frozen=True):
+class Delete(Request[list[str]], frozen=True):
+    """Answered with those of the jobs that are deleted, now or before."""
+
+    jobs: tuple[str, ...]
+    only_ended: bool = False
+
+    async def carry_out(self, registry: Registry) -> list[str]:
+        return await registry.delete_jobs(self.jobs, only_ended=self.only_ended)
+
+
+class News(msgspec.Struct, frozen=True):
+    record: JobRecord | None
+    """None if the client has it, or if it is not vouched for."""
+    progress: Progress | None
+    others: tuple[str, ...]
+    """The addresses of a few nodes that would know the next leader."""
+    is_vouched: bool = True
+
+
+class Look(Request[News], frozen=True):
+    """With the serial of the client's record, the answer is held back until there is news, or for HOLD_S."""
+
     job: str
+    serial: int | None = None
+
+
+class JobList(msgspec.Struct, frozen=True):
+    jobs: list[tuple[JobRecord, Progress | None]]
+    rest: tuple[str, ...]
+    """The ids of those that did not fit."""
+
+
+class ListJobs(Request[JobList], frozen=True):
+    """In the order of submission."""
+
+    unended: bool = False
+    among: tuple[str, ...] = ()
+
+
+class ReadKey(Request[tuple[bytes, int]], frozen=True):
+    """Answered with the value that the ledger has, and its revision, which is 0 if there is none."""
+
+    key: str

@@ -49,7 +49,7 @@ class Migration:
         self._has_erased_strays = False
 
     async def until_moved(self, job: str) -> None:
-        await self._catalog.changed.until(lambda: not is_due(self._catalog.records[job]))
+        await self._catalog.changed.until(lambda: not is_due(self._catalog.job(job)))
 
     async def move_jobs(self) -> None:
         """Those that wait for it first. Without two machines that have room, the next turn tries again."""

@@ -86,7 +86,7 @@ class Purging:
 
     def _oldest_read(self, record: DatasetRecord) -> int:
         """The version before which no job reads any. One whose record cannot be decoded may read all."""
-        readers = pinning(record.name, record.version, self._catalog.records.values())
+        readers = pinning(record.name, record.version, self._catalog.unended.values())
         versions = (job.pin.version for job in readers if job.pin and not job.ended)
         return 0 if self._catalog.unreadable else min(versions, default=record.version)
 

@@ -188,7 +188,7 @@ class Balancing:
         """An epoch looks for its files where they were when it began."""
 
         def readers() -> set[tuple[str, int]]:
-            return {(job.id, job.epoch) for job in self._catalog.records.values() if _uses(job, name)}
+            return {(job.id, job.epoch) for job in self._catalog.unended.values() if _uses(job, name)}
 
         earlier = readers()
         await first(

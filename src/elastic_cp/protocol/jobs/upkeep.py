@@ -1,7 +1,8 @@
 """The leader's care for jobs' and datasets' files: replacing and spreading copies, and looking for damage.
 
 Ended jobs pile up for years. So the audit asks each node one question for all of them, and looks closer only
-at those for which the answers have changed.
+at those for which the answers have changed. In between, a job that has ended with all its copies is
+*settled*, and costs nothing until it is written or the nodes change.
 """
 
 import asyncio
@@ -79,6 +80,9 @@ class Upkeep:
         """Jobs whose last count found too few copies, and whose repair has yet to end."""
         self.out_of_reach: set[str] = set()
         """Ended jobs with files of which no live node has a copy."""
+        self._unsettled: dict[str, None] = {}
+        self._settled_under: tuple[int, ...] = (-1,)
+        """The generation of the membership, and what else all other jobs were settled under."""
         self._lost_in = -1
         """The generation of the membership that began with the latest loss of a node."""
         self._audit = 0
@@ -113,11 +117,13 @@ class Upkeep:
                     await self._duties.turn("the audit", self._take_stock(audit))
                     self._audit = audit
                 self._sound = {key: each for key, each in self._sound.items() if key[1] == members.generation}
-                for record in map(self._latest, self.kept()):
+                self._unsettle_if_due()
+                for record in map(self._latest, self._watched()):
                     if self._is_due(record):
                         is_running = isinstance(record, JobRecord) and not record.ended
                         turn_s = 0.0 if is_running and self._is_in_a_hurry() else TURN_S
                         await asyncio.wait([scope.spawn(self._take_turn(record))], timeout=turn_s)
+                    self._settle_if_whole(self._latest(record))
         finally:
             scope.close()
 
@@ -130,6 +136,8 @@ class Upkeep:
             await asyncio.sleep(HURRIED_LOOK_S)
 
     def _is_due(self, record: Kept) -> bool:
+        if isinstance(record, JobRecord) and record.deleted:
+            return False
         return self._members.settled() and self.repairs.is_due(record.id, self._occasion(record))
 
     async def _take_turn(self, record: Kept) -> None:
@@ -146,9 +154,13 @@ class Upkeep:
             if self._latest(record).serial == record.serial:  # It got nowhere.
                 return min(AUDIT_EVERY_S, SCRUB_EVERY_S)
             self.repairs.make_due(record.id)
+            self.note_write(self._latest(record))
             return 0.0
 
-        for record in (self._latest(each) for each in self.kept() if isinstance(each, kind)):
+        kept: list[Kept] = [*self._catalog.datasets.values()]
+        if kind is JobRecord:
+            kept = [*self._catalog.records.values()]
+        for record in map(self._latest, kept):
             is_old = self._needs_scrub(record)
             is_back = any(node in members.nodes and members.nodes[node].alive for node in record.unscrubbed)
             if (
@@ -160,11 +172,37 @@ class Upkeep:
                 work = functools.partial(read, record, not is_old)
                 await scrubs.turn(record.id, None, f"the scrub of {title(record)}", work)
 
-    def kept(self) -> list[Kept]:
+    def note_write(self, record: Kept) -> None:
+        if isinstance(record, JobRecord) and record.deleted:
+            self._unsettled.pop(record.id, None)
+            self._whole_in.pop(record.id, None)
+            for rota in (self.repairs, self._scrubs):
+                rota.make_due(record.id)
+            for jobs in (self.short_of_copies, self.being_copied, self.out_of_reach):
+                jobs.discard(record.id)
+        elif isinstance(record, JobRecord):
+            self._unsettled[record.id] = None
+
+    def _watched(self) -> list[Kept]:
         """The most pressing first. A dataset may be the only copy of its rows."""
-        jobs = [each for each in self._catalog.records.values() if not each.deleted]
+        jobs = [self._catalog.records[job] for job in self._unsettled]
         running, ended = [each for each in jobs if not each.ended], [each for each in jobs if each.ended]
         return [*running, *self._catalog.datasets.values(), *ended]
+
+    def _unsettle_if_due(self) -> None:
+        under = self._members.generation, self._members.drain_serial, self._blind_audit
+        if under != self._settled_under:
+            self._settled_under, self._unsettled = under, dict.fromkeys(self._catalog.records)
+
+    def _settle_if_whole(self, record: Kept) -> None:
+        if (
+            isinstance(record, JobRecord)
+            and record.ended
+            and not (record.holds or self._drains.are_under_way)
+            and self._whole_in.get(record.id) == self._settled_under[0]
+            and self.repairs.rests(record.id, self._occasion(record))
+        ):
+            self._unsettled.pop(record.id, None)
 
     def _is_in_a_hurry(self) -> bool:
         """Machines keep vanishing, so each one's copies must be replaced before the next goes."""
@@ -197,7 +235,10 @@ class Upkeep:
 
     def whole_in(self) -> float:
         """The latest generation of the membership in which every job's files have had all their copies."""
-        return min((self._whole_in.get(each.id, -1) for each in self.kept()), default=math.inf)
+        has_settled = len(self._unsettled) < len(self._catalog.records)
+        watched = (*self._unsettled, *(each.id for each in self._catalog.datasets.values()))
+        found = [self._whole_in.get(each, -1) for each in watched]
+        return min([*found, self._settled_under[0] if has_settled else math.inf])
 
     def note_loss(self) -> None:
         """Called before the membership changes."""
@@ -206,13 +247,16 @@ class Upkeep:
     def may_lack_copies(self) -> bool:
         """Whether the last count of some job found too few, or was made before a node was lost."""
         short = self.short_of_copies | self.being_copied
-        return any(each.id in short for each in self.kept()) or self.whole_in() < self._lost_in
+        datasets = {each.id for each in self._catalog.datasets.values()}
+        is_short = any(each in self._catalog.records or each in datasets for each in short)
+        return is_short or self.whole_in() < self._lost_in
 
     def owed_copies(self) -> set[Member]:
         """The nodes that are set aside, if files lack a third copy or a second zone without them."""
         staying, usable = self._members.staying(), self._members.usable()
         wanted, possible = ((placement.copy_count(each), only_zone(each)) for each in (staying, usable))
-        return set(staying).difference(usable) if wanted != possible and self.kept() else set()
+        keeps_any = self._catalog.records or self._catalog.datasets
+        return set(staying).difference(usable) if wanted != possible and keeps_any else set()
 
     def uploads_in_the_way(self) -> list[str]:
         """Jobs that keep a node catching up, since their files cannot be counted before all are sent."""
@@ -220,7 +264,7 @@ class Upkeep:
         latest = max((each.joined_in for each in nodes if each.alive), default=-1)
         if all(each.alive for each in nodes):
             latest = max(latest, self._lost_in)
-        uploading = (job for job, each in self._catalog.records.items() if each.uploading and not each.ended)
+        uploading = (job for job, each in self._catalog.unended.items() if each.uploading)
         return sorted(job for job in uploading if self._whole_in.get(job, -1) < latest)
 
     def down(self) -> Downward:
@@ -236,11 +280,13 @@ class Upkeep:
                 self._blind_audit = audit
 
         await every(map(add, members.alive()))
+        changed = {job for job, _ in stock.items() ^ self._stock.items()}
+        self._unsettled |= dict.fromkeys(sorted(changed & self._catalog.records.keys()))
         self._stock = stock
 
     def _latest(self, record: Kept) -> Kept:
         catalog = self._catalog
-        return catalog.records[record.id] if isinstance(record, JobRecord) else catalog.datasets[record.name]
+        return catalog.job(record.id) if isinstance(record, JobRecord) else catalog.datasets[record.name]
 
     def _needs_scrub(self, record: Kept) -> bool:
         """A date in the future comes from a wrong clock, and must not put the scrub off until then."""
@@ -255,8 +301,8 @@ class Upkeep:
     def _occasion(self, record: Kept) -> object:
         if isinstance(record, DatasetRecord):
             # A job that cannot read a file names it. Mending that must not wait for the audit.
-            jobs = self._catalog.records.values()
-            stalled = {job.reason for job in jobs if not job.ended and record.id in (job.reason or "")}
+            jobs = self._catalog.unended.values()
+            stalled = {job.reason for job in jobs if record.id in (job.reason or "")}
             own: object = self.stock(record), record.version, len(record.retired), stalled
         else:
             rests = record.ended and not record.holds
@@ -297,6 +343,8 @@ class Upkeep:
             return found
 
         async def mend() -> tuple[Inventory, bool] | None:
+            if isinstance(record, JobRecord) and (found := await self._count_on_own_nodes(record, files)):
+                return found, False
             found = await count()
             if has_mended := await self._mend_damage(record, files, found, usable):
                 found = await count()
@@ -357,6 +405,20 @@ class Upkeep:
             return REPAIR_AGAIN_S
         # If a new copy is lost again, the nodes' answers are the same as before it was made.
         return AUDIT_EVERY_S if has_tried else math.inf
+
+    async def _count_on_own_nodes(self, record: JobRecord, files: dict[str, Stored]) -> Inventory | None:
+        """Asks only the machines that the job has used. None unless that shows all to be well."""
+        members, holders = self._members, {node for file in files.values() for node in file.holders}
+        if self._whole_in.get(record.id) != members.generation or self._drains.are_under_way:
+            return None
+        alive, usable = members.alive(), members.usable()
+        own = [node for node in alive if node.id in holders or node.machine in record.machines]
+        if len(own) == len(alive):
+            return None
+        found = await Inventory.for_files(self.down(), own, files, members.patience_s)
+        tally = await inventory.Tally.of(files, found, usable, Topology(usable), set())
+        is_damaged = found.unreadable or any(name.endswith(DAMAGED) for name in found.holders)
+        return None if found.silent or is_damaged or tally.wanting or tally.has_unproven else found
 
     async def _mend_damage(
         self, record: Kept, files: dict[str, Stored], found: Inventory, usable: list[Member]
@@ -447,5 +509,5 @@ class Upkeep:
         if isinstance(record, DatasetRecord):
             if mended or not record.scrubbed_at:
                 await catalog.update_dataset(record.name, of_dataset)
-        elif of_job(known := catalog.records[record.id]) is not known:
+        elif of_job(known := catalog.job(record.id)) is not known:
             cluster.learn(await cluster.registry.update_job(record.id, of_job))

@@ -62,6 +62,14 @@ class Sweep(Request[dict[str, Retention]], frozen=True):
     """No node on the way may answer from memory."""
 
 
+class SweepNews(Request[dict[str, Retention] | None], frozen=True):
+    """Answered with the retentions that have changed since that catalog. None if all may have."""
+
+    since: str
+    catalog: str
+    to_leader: bool = False
+
+
 class Put(Request[None], frozen=True):
     """Answered once the file is durable."""
 

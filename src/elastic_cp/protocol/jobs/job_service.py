@@ -1,0 +1,194 @@
+"""The leader's answers to clients about jobs.
+
+Rules:
+- A write is answered once the ledger has it, and is safe to repeat at any leader.
+- A read is *vouched for* once the ledger has shown, after the request came, that the leader's copy is
+  current. So a leader that was deposed, or has lost the ledger, passes nothing old for new.
+- No request goes through the queue or the history, except for a listing.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+from elastic_cp.protocol.core.mirror import BATCH_BYTES, MIRRORED
+from elastic_cp.protocol.core.ports import Refused, Request
+from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.registry import JOBS_AT_ONCE, Registry, encode
+from elastic_cp.protocol.core.tasks import first, now
+from elastic_cp.protocol.jobs import messages as m
+from elastic_cp.protocol.jobs.catalog import Catalog
+from elastic_cp.protocol.jobs.edits import existing
+
+T = TypeVar("T")
+
+MOST_UNENDED_JOBS = 1000
+MORE_FOR_URGENT_JOBS = 100
+"""For changes of datasets and jobs with priority, so that a crowd cannot keep out the weekly job."""
+ENDS_TO_WAIT_FOR, LONGEST_RETRY_S = 10, 300.0
+"""A refused client is told how long so many jobs have lately taken to end."""
+WRITE_S = 15.0
+"""A write is not tried for longer, since its client may have given up. One that has not will repeat it."""
+JOBS_A_PAGE = 128
+
+
+class JobService:
+    REQUESTS = (m.Submit, m.Amend, m.Delete, m.Look, m.ListJobs, m.ReadKey)
+
+    def __init__(
+        self,
+        registry: Registry,
+        catalog: Catalog,
+        progress: Callable[[str], m.Progress | None],
+        others: Callable[[], tuple[str, ...]],
+        until_awake: Callable[[], Awaitable[None]],
+    ) -> None:
+        """`others` gives a few nodes that would know the next leader."""
+        self._registry, self._catalog = registry, catalog
+        self._progress, self._others, self._until_awake = progress, others, until_awake
+        self._submitted: deque[tuple[JobRecord, asyncio.Future[JobRecord]]] = deque()
+        self._admitted: set[str] = set()
+        """Jobs that count toward the bound, and may not be in the catalog yet."""
+        self._creating = asyncio.Lock()
+        self._ends = deque([now()], ENDS_TO_WAIT_FOR)
+
+    def note_end(self) -> None:
+        self._ends.append(now())
+
+    async def handle(self, request: Request[Any]) -> Any:
+        match request:
+            case m.Look():
+                return await self._look(request)
+            case m.ListJobs():
+                return await self._list(request)
+            case m.ReadKey():
+                return await self._read(request.key)
+            case m.Submit():
+                return await _in_time(self._submit(request.record), WRITE_S)
+            case m.Amend():
+                return await _in_time(request.carry_out(self._registry), WRITE_S)
+            case m.Delete():
+                return await _in_time(self._delete(request), WRITE_S)
+
+    async def _submit(self, record: JobRecord) -> JobRecord | float:
+        catalog, job = self._catalog, record.id
+        if not catalog.is_whole:
+            await catalog.changed.until(lambda: catalog.is_whole)
+        is_urgent = record.party.priority or record.change is not None
+        is_full = (
+            len(catalog.unended) + len(self._admitted) >= MOST_UNENDED_JOBS + MORE_FOR_URGENT_JOBS * is_urgent
+        )
+        if is_full and job not in self._admitted:
+            await catalog.confirm()  # An earlier leader may have accepted it.
+            if job not in catalog.records and job not in self._admitted:
+                return min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S)
+        created: asyncio.Future[JobRecord] = asyncio.get_running_loop().create_future()
+        self._submitted.append((record, created))
+        self._admitted.add(job)
+        try:
+            async with self._creating:
+                while not created.done():
+                    await self._create_some()
+            return created.result()
+        finally:
+            created.cancel()
+            self._admitted.discard(job)
+
+    async def _create_some(self) -> None:
+        """Commits the oldest submissions together. If this is cancelled, the next caller takes them."""
+        while self._submitted[0][1].done():
+            self._submitted.popleft()
+        batch, size = list[tuple[JobRecord, asyncio.Future[JobRecord]]](), 0
+        for record, created in self._submitted:
+            size += len(encode(record))
+            if len(batch) == JOBS_AT_ONCE or (batch and size > BATCH_BYTES):
+                break
+            batch += [(record, created)] * (not created.done())
+        # A batch must not be written for clients who have gone.
+        gone = asyncio.wait([created for _, created in batch], return_when=asyncio.FIRST_COMPLETED)
+        found: Any = await first(self._registry.create_jobs([record for record, _ in batch]), gone)
+        for (_, created), record in zip(batch, found, strict=True) if isinstance(found, list) else ():
+            self._admitted.discard(record.id)
+            if not created.done():
+                created.set_result(record)
+
+    async def _delete(self, request: m.Delete) -> list[str]:
+        catalog = self._catalog
+        await catalog.changed.until(lambda: catalog.is_whole)
+        strays = () if catalog.rollback.lost else catalog.strays()
+        deleted = await self._registry.delete_jobs(request.jobs, only_ended=request.only_ended, strays=strays)
+        for job in deleted:  # Also again, for files that an upload has brought since.
+            catalog.learn(JobRecord.of_deleted(job))
+        return deleted
+
+    async def _read(self, key: str) -> tuple[bytes, int]:
+        kind, _, name = key.partition("/")
+        if name in (self._catalog.unreadable if kind == "jobs" else self._catalog.unreadable_datasets):
+            raise Refused("missing", "the ledger may have a sound copy by now")
+        if key.startswith(MIRRORED):
+            entry = await _in_time(self._registry.entry(key), self._left_to_vouch_s())
+        else:
+            entry = await _in_time(self._registry.entry(key), m.VOUCH_S)
+        return (entry.value, entry.revision) if entry else (b"", 0)
+
+    async def _look(self, request: m.Look) -> m.News:
+        catalog, job, arrived = self._catalog, request.job, self._registry.mirror.moment()
+
+        def is_idle() -> bool:
+            known = catalog.unended.get(job)
+            return (
+                known is not None and known.serial == request.serial and known.state in ("queued", "stalled")
+            )
+
+        if request.serial is not None:
+            await catalog.await_write(
+                job, lambda: catalog.is_whole and job not in catalog.unended, m.GATHER_S
+            )
+        is_vouched = await self._vouch(arrived)
+        if request.serial is not None and is_idle():
+            await catalog.await_write(job, lambda: not is_idle(), m.HOLD_S - m.GATHER_S)
+        await self._until_awake()
+        if not is_vouched:
+            return m.News(None, self._progress(job), self._others(), is_vouched=False)
+        record = catalog.records.get(job)
+        if record is None:
+            if job in catalog.unreadable:
+                raise Refused("missing", "its record cannot be read")
+            record = existing(job, await self._registry.job(job))
+        progress = None if record.ended else self._progress(job)
+        return m.News(None if record.serial == request.serial else record, progress, self._others())
+
+    async def _list(self, request: m.ListJobs) -> m.JobList:
+        catalog = self._catalog
+        if not await self._vouch(self._registry.mirror.moment()) or (
+            catalog.unreadable and not request.unended
+        ):
+            raise Refused("missing", "the ledger must be asked")
+        await self._until_awake()
+        known = catalog.unended if request.unended else catalog.records
+        jobs = request.among or sorted(known, key=lambda job: known[job].place)
+        page = (known[job] for job in jobs[:JOBS_A_PAGE] if job in known)
+        found = [(record, None if record.ended else self._progress(record.id)) for record in page]
+        return m.JobList(found, tuple(jobs[JOBS_A_PAGE:]))
+
+    async def _vouch(self, since: int) -> bool:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._left_to_vouch_s()):
+                await self._catalog.confirm(since)
+                return True
+        return False
+
+    def _left_to_vouch_s(self) -> float:
+        """A ledger that has already been silent is not waited for as long again."""
+        silent_s = max(0.0, now() - self._registry.mirror.unconfirmed_since)
+        return max(m.GATHER_S, m.VOUCH_S - silent_s)
+
+
+async def _in_time(work: Awaitable[T], seconds: float) -> T:
+    try:
+        async with asyncio.timeout(seconds):
+            return await work
+    except TimeoutError:
+        raise Refused("missing", m.NO_LEDGER) from None
