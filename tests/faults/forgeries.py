@@ -79,9 +79,7 @@ class Story:
         event = self.where("export", job=self.deleted, error=None)[0]
         trace = event["trace"]
         ((folder, read),) = trace["reads"].items()
-        release = trace["swaps"][-1]
-        found = next(each for each in trace["revisions"] if each["revision"] == release["replaces"])
-        (key,) = found["holds"].keys() - release["holds"].keys()
+        key = trace["swaps"][0]["adds"]
         revisions = [each for each in self.revisions(self.deleted) if key in each["holds"]]
         return SimpleNamespace(
             event=event, trace=trace, folder=folder, read=read, key=key, revisions=revisions

@@ -7,10 +7,9 @@ import elastic_cp
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.shard_renderer import Render
 from elastic_cp.protocol.core import registry as registry
-from elastic_cp.protocol.core.ports import Entry
-from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.jobs.edits import HoldVersion
 from elastic_cp.protocol.storage.messages import ListFolders
-from tests.faults.recorded_node import Wrapper, retention_of
+from tests.faults.recorded_node import Wrapper, retention_of, revision_of
 from tests.faults.switches import Switches
 
 
@@ -24,16 +23,17 @@ class TracedCluster(elastic_cp.Cluster):
         def told(reason):
             recorder.write("told", reason=reason)
 
-        ledger = TracedLedger(self._control.registry._ledger, self)
-        self._control = Control(TracedNetwork(self._control.network, self), ledger, on_stall=told)
+        network, ledger = TracedNetwork(self._control.network, self), self._control.ledger_registry._ledger
+        self._control = TracedControl(network, ledger, on_stall=told)
+        self._control.tap = self
 
     @contextlib.contextmanager
     def tracing(self, trace):
         """Fills `trace` with these.
 
         revisions   the job's, as they were read or written
-        swaps       those that landed or may have, each with its holds, the revision that it replaces, and
-                    when it was sent
+        swaps       those that landed or may have, each with the hold that it adds or keeps, when it was
+                    sent, and once it is answered the revision that it replaced
         reads       by version's folder, when the first request for it was sent and when the last one ended
         """
         self.trace = trace
@@ -43,46 +43,27 @@ class TracedCluster(elastic_cp.Cluster):
             self.trace = None
 
 
-class TracedLedger(Wrapper):
-    def __init__(self, inner, tap):
-        super().__init__(inner, tap)
-        self._written = {}
-        """A client may swap on what it wrote before the export began, without reading it again."""
+class TracedControl(Control):
+    async def job(self, job):
+        self._seen(record := await super().job(job))
+        return record
 
-    async def read(self, key):
-        entry = await self._inner.read(key)
-        if entry and self._is_traced(key):
-            self._seen(entry)
-        return entry
-
-    async def swap(self, key, revision, value):
-        if self._is_traced(key):
-            written = await self._traced_swap(key, revision, value)
-        else:
-            written = await self._inner.swap(key, revision, value)
-        if written:
-            self._written[key] = Entry(value, written)
-        return written
-
-    async def _traced_swap(self, key, revision, value):
-        if (last := self._written.get(key)) and last.revision == revision:
-            self._seen(last)
-        swaps, holds = self._tap.trace["swaps"], _retention(Entry(value, revision))["holds"]
-        swaps.append(swap := {"t": self._tap.now(), "replaces": revision, "holds": holds})
-        if not (written := await self._inner.swap(key, revision, value)):
-            swaps.remove(swap)
-            return written
-        self._seen(Entry(value, written))
-        while self._tap.trace["reads"] and "linger" in self._tap.switches:
+    async def _write(self, request):
+        if self.tap.trace is None:
+            return await super()._write(request)
+        key = request.edit.key if isinstance(request.edit, HoldVersion) else None
+        swap = {"t": self.tap.now(), "replaces": None, "adds": key, "holds": {key: None} if key else {}}
+        self.tap.trace["swaps"].append(swap)
+        self._seen(record := await super()._write(request))
+        swap["replaces"] = revision_of(record) - 1 - record.writes[::-1].index(request.token)
+        while self.tap.trace["reads"] and "linger" in self.tap.switches:
             await asyncio.sleep(0.05)
-        return written
+        return record
 
-    def _is_traced(self, key):
-        return self._tap.trace is not None and key.startswith("jobs/")
-
-    def _seen(self, entry):
-        seen = {"t": self._tap.now(), "revision": entry.revision}
-        self._tap.trace["revisions"].append(seen | _retention(entry))
+    def _seen(self, record):
+        if self.tap.trace is not None:
+            seen = {"t": self.tap.now(), "revision": revision_of(record)}
+            self.tap.trace["revisions"].append(seen | retention_of(record))
 
 
 class TracedNetwork(Wrapper):
@@ -95,10 +76,6 @@ class TracedNetwork(Wrapper):
         finally:
             for read in reads:
                 read["until"] = self._tap.now()
-
-
-def _retention(entry):
-    return retention_of(registry.decode(entry, JobRecord))
 
 
 def _folders_in(request):

@@ -55,6 +55,8 @@ ENTRY = (__file__,)
 OTHER_PARTS_S = 0.3
 """A node that is trapped at a request waits this long, so that the other nodes get theirs."""
 SLOW_EXPORTS = 0.25
+LAST = 10**9
+"""The revision and the epoch of a deletion, which leaves no record."""
 
 
 def zone_of(machine, zones):
@@ -176,19 +178,26 @@ class RecordedLedger(Wrapper):
         return await self._inner.revisions(prefix)
 
     async def swap(self, key, revision, value):
+        written = await self.commit({key: revision}, {key: value})
+        return written and written[key]
+
+    async def commit(self, expected, values):
         await self._pass_cut()
-        commits = False
-        if key in self._newest:
-            _, version = self._newest[key]
-            commits = (registry.decode(Entry(value, revision), JobRecord).version or 0) > version
+        stored = {key: Entry(value, 0) for key, value in values.items() if value is not None}
+        commits = any(
+            (registry.decode(entry, JobRecord).version or 0) > self._newest[key][1]
+            for key, entry in stored.items()
+            if key in self._newest
+        )
         if commits:
             await self._tap.pass_point("commit")
-        if written := await self._inner.swap(key, revision, value):
+        if written := await self._inner.commit(expected, values):
             if commits:
                 await self._tap.pass_point("committed")
-            if key.startswith("inputs/"):
-                self._tap.write("listed", job=key.split("/")[1])
-            self._seen(key, Entry(value, written))
+            for key, entry in stored.items():
+                if key.startswith("inputs/"):
+                    self._tap.write("listed", job=key.split("/")[1])
+                self._seen(key, entry)
         return written
 
     async def _pass_cut(self):
@@ -197,10 +206,15 @@ class RecordedLedger(Wrapper):
             raise LedgerUnavailable("the ledger does not answer")
 
     def _seen(self, key, entry):
-        if entry and key.startswith("jobs/") and entry.revision != self._newest.get(key, (0,))[0]:
-            job = registry.decode(entry, JobRecord)
-            self._newest[key] = (entry.revision, job.version or 0)
-            self._tap.write("ledger", revision=entry.revision, **summary_of(job))
+        jobs = [registry.decode(entry, JobRecord)] if entry and key.startswith("jobs/") else []
+        if entry and key.startswith("deleted/"):
+            jobs = [
+                replace(JobRecord.of_deleted(job), epoch=LAST) for job in registry.decode(entry, str).split()
+            ]
+        for job in jobs:
+            if revision_of(job) != self._newest.get(f"jobs/{job.id}", (0,))[0]:
+                self._newest[f"jobs/{job.id}"] = (revision_of(job), job.version or 0)
+                self._tap.write("ledger", revision=revision_of(job), **summary_of(job))
         if entry and key.startswith("datasets/"):
             dataset = registry.decode(entry, DatasetRecord)
             if (key, dataset.version) not in self._dataset_versions:
@@ -215,6 +229,11 @@ class RecordedLedger(Wrapper):
                     "dataset", name=dataset.name, version=dataset.version, files=files, **receipts
                 )
         return entry
+
+
+def revision_of(job):
+    """By the record's own count, since a client of the leader does not learn the ledger's."""
+    return LAST if job.deleted else job.serial + 1
 
 
 def summary_of(job):

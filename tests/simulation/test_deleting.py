@@ -15,20 +15,24 @@ from tests.simulation.world import World
 NOTHING = Inputs((), Schema(modes=(), value=None))
 
 
+def keys_of(world, job):
+    return [key for key in world.ledger.entries if job in key]
+
+
 @scenario()
 async def test_no_name_of_a_file_or_a_column_stays(world):
     job, registry = await training(world), world.control.registry
     listed = await registry.inputs(record := await world.control.job(job))
     await world.control.delete(job)
-    assert listed.sources and await registry.inputs(record) == NOTHING
+    assert listed.sources and await registry.inputs(record) == NOTHING and not keys_of(world, job)
 
 
 @scenario()
-async def test_the_leader_finishes_a_deletion_whose_client_died(world):
+async def test_the_leader_removes_the_record_that_an_earlier_release_left(world):
     job, registry = await training(world), world.control.registry
     record = await registry.update_job(job, JobRecord.erased)
     await asyncio.sleep(15)
-    assert await registry.inputs(record) == NOTHING
+    assert await registry.inputs(record) == NOTHING and not keys_of(world, job)
 
 
 @pytest.mark.parametrize("kind", ["ListInputs", "Describe"])
@@ -39,9 +43,10 @@ def test_a_listing_that_ends_after_the_deletion_leaves_no_name(kind):
         world.wires.delays.append(lambda flight: flight.kind == kind and 0.5)
         job, registry = await users.submit(world), world.control.registry
         await world.when(request(kind))
-        await registry.erase_inputs(record := await registry.update_job(job, JobRecord.erased))
+        record = world.records[job]
+        await registry.delete_jobs([job])
         await asyncio.sleep(5)
-        assert await registry.inputs(record) == NOTHING and world.records[job].deleted
+        assert await registry.inputs(record) == NOTHING and not keys_of(world, job)
 
     play(story, World(0))
 

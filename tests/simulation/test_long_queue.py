@@ -1,14 +1,15 @@
-"""Each look of a waiting job goes through the whole line, on the leader's one loop."""
+"""What waiting jobs and their clients cost the leader, and what those clients learn in time."""
 
 import asyncio
-from types import SimpleNamespace
+from collections import Counter
 
 import pytest
 
-from elastic_cp.client.api.job import Job, look_at
+from elastic_cp.client.api.job import look_at
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core.tasks import every, first
+from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import Allocation
+from elastic_cp.protocol.jobs.messages import HOLD_S
 from tests.simulation import users
 from tests.simulation.scenarios import finished, request, training
 from tests.simulation.test_full_disks import small_jobs
@@ -69,34 +70,43 @@ def test_a_client_in_the_queue_learns_in_time_of(fault):
     World(0).run(story)
 
 
-def test_it_learns_in_time_of_a_ledger_that_it_cannot_reach_itself(monkeypatch):
-    """No status can be read then. `Job.wait` shows the silence of its look as a stall."""
-    monkeypatch.setattr("elastic_cp.client.api.job.Errands", lambda: SimpleNamespace(put=lambda tell: tell()))
-
+def test_it_learns_in_time_of_a_ledger_that_it_cannot_reach_itself():
     async def story(world):
         await users.assembled(world)
-        (_, job), began, silence = await watched_in_the_queue(world), world.now, asyncio.Event()
+        (_, job), began = await watched_in_the_queue(world), world.now
+        record = await world.control.job(job)
         world.ledger.stranded += [*world.places, world.client]
-        waiting = Job(job, None, world.control, SimpleNamespace(run=lambda look, _: look))
-        await first(waiting._look(silence.set), silence.wait())
-        assert silence.is_set() and world.now - began < 5
+        _, status = await look_at(world.control, job, record)
+        assert status.state == "stalled" and "ledger" in status.reason and world.now - began < 5
 
     World(0).run(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a-burst-of-clients-waits-for-minutes")
-def test_a_job_costs_the_leader_no_more_in_a_larger_burst():
-    def requests_a_job(jobs):
-        async def client(world, name):
-            job = await users.submit(world, exchanges=2, submitter=name)
+def test_a_job_costs_the_leader_no_more_in_a_larger_burst(plant):
+    """But for the sign of life that each waiting client needs, to show a silent leader in time."""
+    work = Counter()
+
+    @plant(Allocation, "take")
+    def counted(take, allocation, claim):
+        work["looks"] += sum(not each.is_asleep for each in allocation._line.values())
+        return take(allocation, claim)
+
+    def cost_a_job(jobs):
+        async def client(world, at):
+            await asyncio.sleep(at / 20)
+            began, job = world.now, await users.submit(world, exchanges=2, submitter=f"u{at}")
             await watch(Control(*world.ports(world.client)), job, lambda status: status.ended)
+            work["requests"] -= (world.now - began) / HOLD_S
 
         async def story(world):
             await users.assembled(world)
-            world.watchers.append(lambda seen: world.counts.update(looks=request("GetProgress")(seen)))
-            await every(client(world, f"u{at}") for at in range(jobs))
-            return world.counts["looks"] / jobs
+            work.clear()
+            world.watchers.append(lambda seen: work.update(requests=request("Look")(seen)))
+            world.watchers.append(lambda seen: work.update(commits=seen.name == "head"))
+            await every(client(world, at) for at in range(jobs))
+            return {kind: count / jobs for kind, count in work.items()}
 
         return small_jobs(3).run(story)
 
-    assert requests_a_job(18) < 1.25 * requests_a_job(3)
+    few, many = cost_a_job(48), cost_a_job(112)
+    assert all(many[kind] < 1.25 * few[kind] for kind in few), (few, many)

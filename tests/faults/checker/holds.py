@@ -78,13 +78,8 @@ def _version_read(export, read, candidates):
 def _holds_before(export, read):
     """The last revision that the export saw before the read, and the keys of the holds that it had added."""
     before = [each for each in export["trace"]["revisions"] if each["t"] <= read["began"]]
-    found = {each["revision"]: each["holds"] for each in before}
-    added = {
-        key
-        for swap in export["trace"]["swaps"]
-        for key in swap["holds"]
-        if swap["t"] <= read["began"] and key not in found[swap["replaces"]]
-    }
+    swaps = export["trace"]["swaps"]
+    added = {swap["adds"] for swap in swaps if swap["adds"] and swap["t"] <= read["began"]}
     return before[-1], added
 
 
@@ -107,7 +102,11 @@ def _check_hold(export, key, version, read, history, findings, name, clock_error
         if after["holds"].get(key) == version:
             findings.require(version in after["kept"], SPARED, detail)
         elif key in before["holds"]:
-            is_released = any(swap["replaces"] == before["revision"] for swap in releases)
+            is_released = any(
+                swap["replaces"] == before["revision"]
+                or (swap["replaces"] is None and swap["t"] < after["t"] + clock_error_s)
+                for swap in releases
+            )
             has_expired = after["t"] + clock_error_s > max(export["t"], export["began"] + HOLD_S)
             findings.require(
                 is_released or has_expired or _gives_up(before, after),

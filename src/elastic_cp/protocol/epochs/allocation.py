@@ -50,7 +50,11 @@ SERVING_AS_JOBS = 2
 CROWDED_FOR_S = 30.0
 """How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
 LOAN_S = 10.0
-PAUSE_A_PLACE_S, LONGEST_PAUSE_S = 0.04, 1.0
+LONGEST_PAUSE_S = 1.0
+FIRST_IN_LINE = 6
+"""So many waiting jobs ask at every change. Any other sleeps while one that asks must start before it."""
+REST_S_A_JOB = 0.0002
+"""Work that goes through the whole line rests so long for each job, so its share of the time is fixed."""
 WORKERS_A_FAR_REPLICA_HOLDER = 3
 """So that it has about as many copies to write as any worker."""
 NO_MEMORY = "waiting for memory that other jobs have"
@@ -144,6 +148,8 @@ class Claim:
     has_asked: bool = False
     """For a share, which a job does once it has looked for its input."""
     why_queued: str | None = None
+    is_asleep: bool = False
+    woken: Signal = field(default_factory=Signal)
     denied_bytes: int = 0
     """The most that it wanted on a host when it last lost its share. The next may have other hosts."""
     lessons: Lessons = field(default_factory=Lessons)
@@ -211,6 +217,9 @@ class Allocation:
         self._turns = Turns()
         self._in_order = -1, list[Member]()
         """A generation of the membership, and its usable nodes by copyset."""
+        self._sorting: asyncio.TimerHandle | None = None
+        self._places: tuple[float, dict[str, int]] = -math.inf, {}
+        """Until when they count, and the waiting jobs' places."""
         self._loan_ends: dict[str, asyncio.TimerHandle] = {}
         self._crowds: list[tuple[float, int]] = []
         """When a job lately started beside others, and how many nodes the small ones then kept busy."""
@@ -226,7 +235,9 @@ class Allocation:
     def leave(self, claim: Claim) -> None:
         self._line.pop(claim.record.id, None)
         claim.share, claim.waits, claim.why_queued, claim.memory = None, False, None, {}
+        claim.is_asleep = False
         self._freed.notify()
+        self._sort_soon()
 
     def step_aside(self, claim: Claim) -> None:
         """Leaves the line for a while. Its blocks stay on the nodes, and count until `forget_memory`."""
@@ -277,6 +288,9 @@ class Allocation:
 
     def place(self, claim: Claim) -> int:
         """Among the jobs that wait, from 1, if their submitters go on taking turns."""
+        until, places = self._places
+        if now() < until and claim.record.id in self._line:
+            return places.get(claim.record.id, len(places) + 1)
         served = {each.ticket.party for each in self._line.values() if each.share}
         rounds, expected = Counter[Party](), {}
         for each in sorted((self._line | {claim.record.id: claim}).values(), key=attrgetter("order")):
@@ -284,7 +298,10 @@ class Allocation:
                 party = each.ticket.party
                 expected[each.record.id] = not party.priority, rounds[party], party in served, each.order
                 rounds[party] += 1
-        return 1 + sum(each < expected[claim.record.id] for each in expected.values())
+        places = {job: place for place, job in enumerate(sorted(expected, key=expected.__getitem__), 1)}
+        if len(places) > 2 * FIRST_IN_LINE:
+            self._places = now() + 10 * REST_S_A_JOB * len(places), places
+        return places[claim.record.id]
 
     def stalled_holder(self, claim: Claim) -> str | None:
         """A job that this one waits for, if all that it may wait for are stalled. Sums end by themselves."""
@@ -345,7 +362,8 @@ class Allocation:
         passed_over = self.passed_over(claim.record.id)
         most = len(everyone.workers) - len(passed_over)
         is_large = _is_large(claim, most)
-        others = [each for each in self._line.values() if each is not claim and not each.only_removes]
+        awake = (each for each in self._line.values() if not each.is_asleep)
+        others = [each for each in awake if each is not claim and not each.only_removes]
         if has_priority := claim.ticket.party.priority:
             others = _seen_with_priority(others, most)
         if claim.loan and any(each.share and each.is_stalled for each in others):
@@ -385,10 +403,12 @@ class Allocation:
             claim.waits = claim.why_queued is not None
             if claim.waits:
                 return None
+            claim.is_asleep = False
             self._turns.start(claim.ticket, self._tickets())
             if any(other.share for other in company) and not claim.only_removes:
                 self._crowds.append((now(), crowd))
             self._freed.notify()  # The next in line may fit too.
+            self._sort_soon()
         claim.share = (
             everyone
             if len(workers) == len(everyone.workers)
@@ -417,13 +437,31 @@ class Allocation:
         return Loan(share.workers if share else None)
 
     async def until_worth_asking(self, claim: Claim) -> None:
-        """`take` goes through the whole line, so the jobs far back in it do not ask at every change."""
-        order, waiting = claim.order, (each for each in self._line.values() if each.waits)
-        ahead = sum(each.order < order and are_alike(each.rows, claim.rows) for each in waiting)
-        until = now() + min(PAUSE_A_PLACE_S * ahead, LONGEST_PAUSE_S)
+        self._sort_soon()
         await self.until_changed()
-        if ahead >= PLACES_A_NODE:
-            await asyncio.sleep(until - now())
+        await claim.woken.until(lambda: not claim.is_asleep)
+
+    def _sort_soon(self) -> None:
+        if self._sorting is None:
+            self._sorting = asyncio.get_running_loop().call_later(REST_S_A_JOB * len(self._line), self._sort)
+
+    def _sort(self) -> None:
+        """Says which waiting jobs sleep. None does while a running one is stalled, which all must show."""
+        self._sorting, line = None, self._line.values()
+        most = sum(node.works for node in self._members.usable())
+        served = {each.ticket.party for each in line if each.share}
+        may_sleep = not any(each.share and each.is_stalled for each in line)
+        asking: list[tuple[Claim, str]] = []
+        for claim in sorted(
+            (each for each in line if each.waits and not each.share), key=attrgetter("order")
+        ):
+            why = None
+            if may_sleep and len(asking) >= FIRST_IN_LINE and not (claim.loan or claim.is_stalled):
+                why = next((text for each, text in asking if _is_before(each, claim, served, most)), None)
+            if why is None:
+                asking.append((claim, _whose_turn_is_first(claim)))
+                claim.woken.notify()
+            claim.is_asleep, claim.why_queued = why is not None, why or claim.why_queued
 
     async def until_changed(self) -> None:
         await first(self._freed.wait(LONGEST_PAUSE_S), self._members.changed.wait())
@@ -452,7 +490,11 @@ class Allocation:
             if job != claim.record.id:
                 taken.update(memory)
         for other in self._line.values():
-            if other is not claim and (other.share or (yields and other.order < claim.order)):
+            if (
+                other.memory
+                and other is not claim
+                and (other.share or (yields and other.order < claim.order))
+            ):
                 taken.update(other.memory)
         return all(taken[host] + wanted <= free[host] for host, wanted in claim.memory.items() if taken[host])
 
@@ -523,7 +565,21 @@ def _why_not_yet(claim: Claim, others: list[Claim], most: int, full: set[str]) -
             and (each.rows == math.inf or not _is_large(each, most))
         ]
     ahead = min((each for each in rivals if not each.share), key=attrgetter("order"), default=claim)
-    return f"waiting for {_title(ahead)} to start, whose turn is first" if ahead.order < claim.order else None
+    return _whose_turn_is_first(ahead) if ahead.order < claim.order else None
+
+
+def _is_before(ahead: Claim, claim: Claim, served: set[Party], most: int) -> bool:
+    """Whether `_why_not_yet` is sure to hold a job back for a waiting one that is earlier in the line."""
+    party, is_large = ahead.ticket.party, _is_large(claim, most)
+    if claim.ticket.party.priority > party.priority or _is_large(ahead, most) != is_large:
+        return False
+    return is_large or (
+        (party == claim.ticket.party or party not in served) and are_alike(ahead.rows, claim.rows)
+    )
+
+
+def _whose_turn_is_first(ahead: Claim) -> str:
+    return f"waiting for {_title(ahead)} to start, whose turn is first"
 
 
 def _title(claim: Claim) -> str:

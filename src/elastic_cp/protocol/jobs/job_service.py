@@ -135,6 +135,7 @@ class JobService:
 
     async def _look(self, request: m.Look) -> m.News:
         catalog, job, arrived = self._catalog, request.job, self._registry.mirror.moment()
+        held_until = now() + m.HOLD_S
 
         def is_idle() -> bool:
             known = catalog.unended.get(job)
@@ -148,7 +149,7 @@ class JobService:
             )
         is_vouched = await self._vouch(arrived)
         if request.serial is not None and is_idle():
-            await catalog.await_write(job, lambda: not is_idle(), m.HOLD_S - m.GATHER_S)
+            await catalog.await_write(job, lambda: not is_idle(), held_until - now())
         await self._until_awake()
         if not is_vouched:
             return m.News(None, self._progress(job), self._others(), is_vouched=False)
