@@ -10,8 +10,8 @@ OF_EVERY_NODE = [
     "Event.wait",
     "Following._keep_beating",
     "Following.run",
-    "Node._keep_sweeping",
     "Place._live",
+    "Sweeper.run",
     "keep_greeting",
 ]
 OF_THE_LEADER = [

@@ -15,7 +15,7 @@ class ZoneChecker:
 
     def __init__(self, world):
         self._world = world
-        self._seen = set()
+        self._seen, self._uploading = set(), set()
         self._said = {}
         """By job: its latest event about zones."""
         self._excused = set()
@@ -32,7 +32,9 @@ class ZoneChecker:
                 self._said[record.id] = event.text
         new = kept_files(record).keys() - self._seen
         self._seen |= new
-        if happening.place is world.client or (record.id, record.epoch) in self._excused:
+        is_upload = record.id in self._uploading
+        (self._uploading.add if record.uploading else self._uploading.discard)(record.id)
+        if is_upload or happening.place is world.client or (record.id, record.epoch) in self._excused:
             return
         for name in sorted(new):
             copies = [file for file in world.written[name] if file.durable_at < math.inf]

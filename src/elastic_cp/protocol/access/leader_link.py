@@ -1,11 +1,12 @@
 """A client's way to the leader.
 
-The ledger names the first leader. While that is late, a few other nodes are asked who leads. The ledger is
+The ledger names the first leader. While that is late, its candidates are asked who leads. The ledger is
 asked again only if they cannot tell, so that a takeover does not bring all clients down on it.
 """
 
 import asyncio
 import contextlib
+import functools
 import math
 import random
 from collections.abc import Awaitable, Callable, Mapping
@@ -41,7 +42,7 @@ TRIPS_TO_THE_LEADER = 8
 class LeaderLink:
     def __init__(self, network: Network, registry: Registry, ask_kernel: AskKernel) -> None:
         self.lease: Lease | None = None
-        self.others: tuple[str, ...] = ()
+        self.candidates: tuple[str, ...] = ()
         """The addresses of nodes that would know the next leader."""
         self.node_heard_at = -math.inf
         """When one of them last answered."""
@@ -50,7 +51,10 @@ class LeaderLink:
         self._doubted_since, self._unled_until = math.inf, -math.inf
         self._silence = 0, 0.0
         """The lease's revision when its leader last gave no answer, and until when that counts."""
-        self._random = random.Random(new_token())
+
+    @functools.cached_property
+    def _random(self) -> random.Random:
+        return random.Random(new_token())
 
     @property
     def is_unled(self) -> bool:
@@ -151,7 +155,7 @@ class LeaderLink:
 
         async def ask_the_ledger() -> None:
             has_waited = now() - self._doubted_since > NODES_CANNOT_TELL_S
-            if (has_waited or not self.others) and now() - self._read_at > LEASE_KEPT_S / 2:
+            if (has_waited or not self.candidates) and now() - self._read_at > LEASE_KEPT_S / 2:
                 with contextlib.suppress(LedgerUnavailable):
                     await self._read_lease(self._registry)
             if self.lease is None:
@@ -161,20 +165,20 @@ class LeaderLink:
 
     async def _ask_a_node(self) -> None:
         """It keeps to one that answers, since each other would cost a connection."""
-        if not self.others:
+        if not self.candidates:
             return
         if (
-            pulse := await ask(self._network, address := self.others[0], WhoLeads(), LEAST_TIMEOUT_S)
+            pulse := await ask(self._network, address := self.candidates[0], WhoLeads(), LEAST_TIMEOUT_S)
         ) is None:
-            self.others = tuple(each for each in self.others if each != address)
+            self.candidates = tuple(each for each in self.candidates if each != address)
             return
         self.node_heard_at = now()
         if pulse.lease and (self.lease is None or pulse.lease.term > self.lease.term):
             self._follow(pulse.lease)
 
-    def learn_others(self, addresses: tuple[str, ...]) -> None:
-        if set(addresses) != set(self.others):
-            self.others = tuple(self._random.sample(addresses, len(addresses)))
+    def learn_candidates(self, addresses: tuple[str, ...]) -> None:
+        if set(addresses) != set(self.candidates):
+            self.candidates = tuple(self._random.sample(addresses, len(addresses)))
 
     async def _read_lease(self, registry: Registry) -> None:
         async def peek() -> tuple[Lease | None, int]:

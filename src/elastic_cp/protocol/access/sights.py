@@ -42,7 +42,7 @@ async def look(
     async def from_the_leader(failed: asyncio.Event) -> list[Sight] | None:
         request = m.Look(job, known.serial if known else None)
         news = await link.insist(request, failed, held_s=m.HOLD_S if known else 0.0)
-        link.learn_others(news.others)
+        link.learn_candidates(news.candidates)
         if not news.is_vouched:
             unvouched.append(news.progress)
             return None

@@ -289,7 +289,7 @@ class Catalog:
             if of_mirror != self._generation:
                 before = dict(self.records)
                 found, self.unreadable = await registry.readable_jobs()
-                for job in await registry.deleted_among(before.keys() - found.keys()):
+                for job in await registry.deleted_among(job for job in before.copy() if job not in found):
                     found[job] = JobRecord.of_deleted(job)
                     del before[job]
                 losses += self._losses("job", before, found, self.unreadable)
@@ -312,7 +312,7 @@ class Catalog:
             for record in found.values():
                 self.tell(record)
             if of_mirror != self._generation:  # Strays may have been deleted.
-                self._asked_about.difference_update(await registry.deleted_among(list(self._asked_about)))
+                self._asked_about.difference_update(await registry.deleted_among(sorted(self._asked_about)))
                 self.sweep_again()
             self.is_whole, self._scan_began_at, self._scan_began_in = True, began, generation
             self._generation = of_mirror

@@ -42,12 +42,12 @@ class JobService:
         registry: Registry,
         catalog: Catalog,
         progress: Callable[[str], m.Progress | None],
-        others: Callable[[], tuple[str, ...]],
+        candidates: Callable[[], tuple[str, ...]],
         until_awake: Callable[[], Awaitable[None]],
     ) -> None:
-        """`others` gives a few nodes that would know the next leader."""
+        """`candidates` gives a few nodes that would know the next leader."""
         self._registry, self._catalog = registry, catalog
-        self._progress, self._others, self._until_awake = progress, others, until_awake
+        self._progress, self._candidates, self._until_awake = progress, candidates, until_awake
         self._submitted: deque[tuple[JobRecord, asyncio.Future[JobRecord]]] = deque()
         self._admitted: set[str] = set()
         """Jobs that count toward the bound, and may not be in the catalog yet."""
@@ -152,14 +152,14 @@ class JobService:
             await catalog.await_write(job, lambda: not is_idle(), held_until - now())
         await self._until_awake()
         if not is_vouched:
-            return m.News(None, self._progress(job), self._others(), is_vouched=False)
+            return m.News(None, self._progress(job), self._candidates(), is_vouched=False)
         record = catalog.records.get(job)
         if record is None:
             if job in catalog.unreadable:
                 raise Refused("missing", "its record cannot be read")
             record = existing(job, await self._registry.job(job))
         progress = None if record.ended else self._progress(job)
-        return m.News(None if record.serial == request.serial else record, progress, self._others())
+        return m.News(None if record.serial == request.serial else record, progress, self._candidates())
 
     async def _list(self, request: m.ListJobs) -> m.JobList:
         catalog = self._catalog

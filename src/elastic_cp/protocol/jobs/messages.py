@@ -122,7 +122,7 @@ class News(msgspec.Struct, frozen=True):
     record: JobRecord | None
     """None if the client has it, or if it is not vouched for."""
     progress: Progress | None
-    others: tuple[str, ...]
+    candidates: tuple[str, ...]
     """The addresses of a few nodes that would know the next leader."""
     is_vouched: bool = True
 

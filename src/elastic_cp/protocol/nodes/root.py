@@ -32,7 +32,7 @@ class Root:
         self.holds_until = -math.inf
         """Until when it defends the lease even if it hears only a minority."""
         self.ledger_hosts = b""
-        self._candidates: tuple[str, ...] = ()
+        self.candidates: tuple[str, ...] = ()
         self.tree, self._places, self._placed_generation = tree.Tree(), Places(), -1
         self._lease, self._members, self._peers = lease, members, peers
         self._all_stalled, self._catalog = all_stalled, catalog
@@ -147,7 +147,7 @@ class Root:
             patience_s=members.patience_s,
             silence_s=members.silence_s,
             successor=is_aside or is_next,
-            candidates=self._candidates,
+            candidates=self.candidates,
             ledger_hosts=self.ledger_hosts,
             fit_to_lead=now() - self.renewal_due_at < members.patience_s
             and not (members.is_aside(me) or may_hold_more),
@@ -174,11 +174,11 @@ class Root:
         """Of those that speak to the root, since they notice its loss first."""
         tops = set(grown.children(None))
         able = [node for node in present if node.address in tops and not self._is_passed_over(node)]
-        self._candidates = tuple(node.address for node in candidates.choose(able, self._lease.leader))
+        self.candidates = tuple(node.address for node in candidates.choose(able, self._lease.leader))
 
     def _is_in_line(self, node: Member) -> bool:
         is_few = len(self._members.nodes) <= candidates.COUNT + 1
-        return is_few or node.address in self._candidates or node == self._lease.leader
+        return is_few or node.address in self.candidates or node == self._lease.leader
 
     def _is_passed_over(self, node: Member) -> bool:
         return self._members.is_slow(node) or node.incarnation in self._members.roster.leaving
