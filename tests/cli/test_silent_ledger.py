@@ -10,19 +10,22 @@ from tests.cli.running import ENDLESS, TAP_MODES
 
 
 class Outage:
-    """The client's reads hang from its first sight of the running job, until `is_over`."""
+    """The client's reads and calls hang from its first sight of the running job, until `is_over`."""
 
     def __init__(self, job, monkeypatch):
-        self.seen, self.is_over, ledger = [], False, job._control.registry._ledger
-        read = ledger.read
+        self.seen, self.is_over, registry = [], False, job._control.ledger_registry
 
-        async def read_after_it(key):
-            while "running" in self.seen and not self.is_over:
-                await asyncio.sleep(0.05)
-            return await read(key)
+        def after_it(call):
+            async def held(*arguments):
+                while "running" in self.seen and not self.is_over:
+                    await asyncio.sleep(0.05)
+                return await call(*arguments)
 
-        monkeypatch.setattr(ledger, "read", read_after_it)
-        monkeypatch.setattr(job._control.registry, "_patience_s", 200)
+            return held
+
+        for port, name in ((registry._ledger, "read"), (job._control.network, "call")):
+            monkeypatch.setattr(port, name, after_it(getattr(port, name)))
+        monkeypatch.setattr(registry, "_patience_s", 200)
 
 
 @pytest.fixture
@@ -33,13 +36,13 @@ def job(cluster, taps_csv, monkeypatch):
 
 
 def test_the_silence_is_told_within_five_seconds():
-    assert job_module._POLL_S + job_module._SILENCE_S < 5
+    assert job_module._TELL_EVERY_S + job_module._SILENCE_S < 5
 
 
 def test_a_wait_shows_the_stall_and_keeps_to_its_timeout(job, monkeypatch):
     outage = Outage(job, monkeypatch)
     with pytest.raises(Stalled, match="no answer from the ledger"):
-        job.wait(stall_timeout=6, on_status=lambda status: outage.seen.append(status.state))
+        job.wait(stall_timeout=9, on_status=lambda status: outage.seen.append(status.state))
     assert outage.seen[-1] == "stalled"
 
 

@@ -10,12 +10,13 @@ from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Entry
-from elastic_cp.protocol.jobs.messages import GetOverview, ListNodes, NodeStatus, Overview
+from elastic_cp.protocol.jobs.messages import GetOverview, JobList, ListJobs, ListNodes, NodeStatus, Overview
 from tests.cluster.test_ledger_waits import LEADER, SEAT, SILENT, VirtualBridge
 
 ANSWERS = {
     ListNodes: [NodeStatus(LEADER, True, catching_up=False)],
-    GetOverview: Overview((), (), ("a",), ()),
+    GetOverview: Overview((), ("a",), ()),
+    ListJobs: JobList([], ()),
 }
 
 
@@ -26,10 +27,14 @@ def test_a_sound_cluster_looks_the_same_from_any_distance(trip_s):
         distance.note_answer(await asyncio.sleep(2 * trip_s, trip_s))
         return await asyncio.sleep(8 * trip_s, Entry(SEAT, 1))
 
+    async def peek(_):
+        distance.note_answer(await asyncio.sleep(2 * trip_s, trip_s))
+        return await asyncio.sleep(trip_s, Entry(SEAT, 1))
+
     async def status():
         distance.measure(asyncio.get_running_loop())
         network = SimpleNamespace(call=lambda _, request: asyncio.sleep(5 * trip_s, ANSWERS[type(request)]))
-        control = Control(network, SimpleNamespace(read=read), on_stall=stalls.append)
+        control = Control(network, SimpleNamespace(read=read, peek=peek), on_stall=stalls.append)
         return await asyncio.gather(control.nodes(), unended_jobs(control))
 
     stalls = []

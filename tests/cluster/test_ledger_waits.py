@@ -23,7 +23,7 @@ from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.ports import Entry, LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import JobRecord, Lease, Spec
 from elastic_cp.protocol.core.registry import Registry, encode
-from elastic_cp.protocol.jobs.messages import Progress
+from elastic_cp.protocol.jobs.messages import Look, News, Progress, ReadKey
 from elastic_cp.tensor.source import InputOptions
 from tests.cluster.machines import Machines
 from tests.cluster.test_machines import count_up, member_id
@@ -224,7 +224,9 @@ def test_a_silent_leader_shows_in_time_although_its_host_led_the_ledger_too(look
         return asyncio.sleep(max(0, 2 - clock.now), answer)
 
     ledger = SimpleNamespace(
-        read=lambda key: once_elected(stored[key]), scan=lambda _: once_elected({"jobs/j": stored["jobs/j"]})
+        peek=lambda key: once_elected(stored[key]),
+        read=lambda key: once_elected(stored[key]),
+        scan=lambda _: once_elected({"jobs/j": stored["jobs/j"]}),
     )
     clock, cluster = VirtualBridge(), Cluster.__new__(Cluster)
     cluster._control = Control(SILENT, ledger)
@@ -242,8 +244,11 @@ def test_a_distant_client_has_time_to_greet_the_leader_after_greeting_the_ledger
         distance.note_answer(await asyncio.sleep(max(0.25, 2.5 - clock.now), 0.25))
         return stored[key]
 
-    ledger = SimpleNamespace(read=read)
-    network = SimpleNamespace(call=lambda *_, **__: asyncio.sleep(1.25, Progress(epoch=0, phase="")))
+    def call(_, request):
+        answers = {ReadKey: (encode(record), 2), Look: News(record, Progress(epoch=0, phase=""), ())}
+        return asyncio.sleep(1.25, answers[type(request)])
+
+    ledger, network = SimpleNamespace(read=read, peek=read), SimpleNamespace(call=call)
     clock, cluster = VirtualBridge(), Cluster.__new__(Cluster)
     cluster._control, cluster._bridge, cluster._run = Control(network, ledger), clock, clock.run
     assert cluster.job("j").status().state == "running"
@@ -251,6 +256,6 @@ def test_a_distant_client_has_time_to_greet_the_leader_after_greeting_the_ledger
 
 def test_a_submission_shows_a_stall_while_the_leader_renews_its_lease_but_cannot_be_called():
     clock, told = VirtualBridge(), []
-    ledger = SimpleNamespace(read=lambda _: asyncio.sleep(0, Entry(SEAT, 1 + int(2 * clock.now))))
+    ledger = SimpleNamespace(peek=lambda _: asyncio.sleep(0, Entry(SEAT, 1 + int(2 * clock.now))))
     clock.run(Control(SILENT, ledger, on_stall=lambda why: told.append((clock.now, why))).until_assembled())
     assert told and told[0][0] < 5 and "coordinator" in told[0][1]

@@ -93,7 +93,6 @@ class Job:
     def _wait(self, patience: Patience, on_status: OnStatus | None) -> Status:
         record: JobRecord | None = None
         last: Status | None = None
-        silence = _NO_ANSWER
 
         def show(status: Status) -> None:
             if on_status:
@@ -105,8 +104,8 @@ class Job:
 
         def meanwhile(is_silent: bool) -> None:
             if last and is_silent:
-                reason = last.reason if last.state == "stalled" and silence == _NO_ANSWER else silence
-                show(replace(last, state="stalled", reason=reason))
+                is_told = last.state == "stalled" and last.reason != NO_COORDINATOR
+                show(replace(last, state="stalled", reason=last.reason if is_told else _NO_ANSWER))
             elif last and on_status:
                 on_status(last)
 
@@ -118,12 +117,11 @@ class Job:
                     raise Stalled(
                         f"job {self.id} has been stalled for {duration(patience.waited_s)}: {error}"
                     ) from None
-                silence, last = str(error), last and replace(last, state="stalled", reason=str(error))
+                last = last and replace(last, state="stalled", reason=str(error))
                 self._run(asyncio.sleep(_POLL_S))
             except InputError as error:  # It has been deleted, which is no fault of the input.
                 raise (JobFailed(str(error)) if last else error) from None
             else:
-                silence = _NO_ANSWER
                 if last.state != "stalled":
                     patience.moved()
                 show(last)

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
-from elastic_cp.protocol.access.leader_link import LATE_S, LEAST_TIMEOUT_S, NODES_CANNOT_TELL_S
+from elastic_cp.protocol.access.leader_link import LATE_S, LEAST_TIMEOUT_S, NODES_CANNOT_TELL_S, REPEAT_S
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import abandon, first
 from elastic_cp.protocol.jobs import messages as m
@@ -44,7 +44,7 @@ async def look(
         news = await link.insist(request, failed, held_s=m.HOLD_S if known else 0.0)
         link.learn_candidates(news.candidates)
         if not news.is_vouched:
-            unvouched.append(news.progress)
+            unvouched[:] = [news.progress]
             return None
         return [Sight(existing(job, news.record or known), news.progress)]
 
@@ -59,8 +59,8 @@ async def look(
         control, from_the_leader, from_the_ledger, known, timeout_s, patient=patient, on_stall=tell
     )
     if unvouched and sight.trouble:
-        failure = unvouched[0] and unvouched[0].failure
-        return Sight(sight.record, unvouched[0], failure or m.NO_LEDGER)
+        failure = unvouched[-1].failure if unvouched[-1] else None
+        return Sight(sight.record, unvouched[-1], failure or m.NO_LEDGER)
     return sight
 
 
@@ -125,30 +125,41 @@ async def _seen(
         is_lost = failed.is_set() and not any(each.state == "queued" for each in records)
         return not known and (trouble == NO_NODES or is_lost)
 
+    async def keep_asking() -> list[Sight]:
+        while (seen := await from_the_leader(failed)) is None:
+            is_overdue.set()
+            await asyncio.sleep(REPEAT_S)
+        return seen
+
     async def until_certain() -> None:
         await asyncio.wait([outside])
         if not outside.result():
             await asyncio.Future()
 
-    outside = asyncio.ensure_future(look_from_outside())
+    async def unless_it_answers(*ends: Awaitable[object]) -> None:
+        await first(asyncio.wait([asking]), *ends)
+
+    outside, asking = asyncio.ensure_future(look_from_outside()), asyncio.ensure_future(keep_asking())
     try:
         with contextlib.suppress(TimeoutError):
             async with link.timeout(LEAST_TIMEOUT_S if link.is_unled and not known else timeout_s):
-                if (seen := await first(from_the_leader(failed), until_certain())) is not None:
-                    link.note_vouched()
-                    return seen
-        was_unled = link.is_unled
-        if records is None or not all(each.ended for each in records):
-            link.note_unled()
-        failed.set()
-        is_overdue.set()
-        if records is None and not known and on_stall:
-            on_stall()
-        if patient:
-            await outside
-        elif not known or was_unled:  # A client's first news of a stall waits for nothing.
-            await first(is_read.wait(), until_certain())
+                await unless_it_answers(until_certain(), is_overdue.wait())
+        if not asking.done():
+            if records is None or not all(each.ended for each in records):
+                link.note_unled()
+            failed.set()
+            is_overdue.set()
+            if records is None and not known and on_stall:
+                on_stall()
+            if patient:
+                await unless_it_answers(outside)
+            elif not known:  # A client that has a record tells of the stall at once.
+                await unless_it_answers(is_read.wait(), until_certain())
+        if asking.done():
+            link.note_vouched()
+            return asking.result()
     finally:
         abandon(outside)
+        abandon(asking)
     records = [known] if records is None and known else records
     return [Sight(each, None, None if each.ended else trouble) for each in records or ()]

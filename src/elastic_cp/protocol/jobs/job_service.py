@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.mirror import BATCH_BYTES, MIRRORED
 from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.core.records import JobRecord
@@ -68,8 +69,10 @@ class JobService:
             case m.Submit():
                 return await _in_time(self._submit(request.record), WRITE_S)
             case m.Amend():
+                await self._require_readable(request.job)
                 return await _in_time(request.carry_out(self._registry), WRITE_S)
             case m.Delete():
+                await self._require_readable(*request.jobs)
                 return await _in_time(self._delete(request), WRITE_S)
 
     async def _submit(self, record: JobRecord) -> JobRecord | float:
@@ -155,8 +158,7 @@ class JobService:
             return m.News(None, self._progress(job), self._candidates(), is_vouched=False)
         record = catalog.records.get(job)
         if record is None:
-            if job in catalog.unreadable:
-                raise Refused("missing", "its record cannot be read")
+            await self._require_readable(job)
             record = existing(job, await self._registry.job(job))
         progress = None if record.ended else self._progress(job)
         return m.News(None if record.serial == request.serial else record, progress, self._candidates())
@@ -173,6 +175,14 @@ class JobService:
         page = (known[job] for job in jobs[:JOBS_A_PAGE] if job in known)
         found = [(record, None if record.ended else self._progress(record.id)) for record in page]
         return m.JobList(found, tuple(jobs[JOBS_A_PAGE:]))
+
+    async def _require_readable(self, *jobs: str) -> None:
+        catalog = self._catalog
+        if not catalog.unreadable.keys().isdisjoint(jobs):
+            await self._registry.audit()  # It may have been mended.
+            await catalog.scan()
+        for job in catalog.unreadable.keys() & set(jobs):
+            raise InputError(f"the record of job {job} cannot be read: {catalog.unreadable[job]}")
 
     async def _vouch(self, since: int) -> bool:
         with contextlib.suppress(TimeoutError):
