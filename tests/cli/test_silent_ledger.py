@@ -42,7 +42,7 @@ def test_the_silence_is_told_within_five_seconds():
 def test_a_wait_shows_the_stall_and_keeps_to_its_timeout(job, monkeypatch):
     outage = Outage(job, monkeypatch)
     with pytest.raises(Stalled, match="no answer from the ledger"):
-        job.wait(stall_timeout=9, on_status=lambda status: outage.seen.append(status.state))
+        job.wait(stall_timeout=6, on_status=lambda status: outage.seen.append(status.state))
     assert outage.seen[-1] == "stalled"
 
 

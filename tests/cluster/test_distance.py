@@ -34,7 +34,8 @@ def test_a_sound_cluster_looks_the_same_from_any_distance(trip_s):
     async def status():
         distance.measure(asyncio.get_running_loop())
         network = SimpleNamespace(call=lambda _, request: asyncio.sleep(5 * trip_s, ANSWERS[type(request)]))
-        control = Control(network, SimpleNamespace(read=read, peek=peek), on_stall=stalls.append)
+        ledger = SimpleNamespace(read=read, peek=peek, scan=lambda _: asyncio.sleep(10 * trip_s, {}))
+        control = Control(network, ledger, on_stall=stalls.append)
         return await asyncio.gather(control.nodes(), unended_jobs(control))
 
     stalls = []

@@ -178,7 +178,7 @@ async def test_silent_nodes_do_not_hold_up_the_status_of_a_queued_job(world):
     wakes = [place.pause() for place in world.places]
     status = await asyncio.wait_for(status_of(world.control, world.records[job]), 1)
     assert status.state == "queued"
-    status = await status_of(world.control, world.records[job], patient=True)
+    _, status = await look_at(world.control, job, patient=True)
     assert (status.state, status.reason) == ("stalled", "no node of the cluster is running")
     for wake in wakes:
         wake()

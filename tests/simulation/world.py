@@ -316,7 +316,7 @@ class World:
                 f"version {record.version}, {record.reason}"
             )
             self.checker.wrote(record)
-        elif key.startswith("inputs/") and self.has_tiny_jobs:
+        elif entry and key.startswith("inputs/") and self.has_tiny_jobs:
             self.checker.listed(key.split("/")[1], registry.decode(entry, Inputs))
         elif key.startswith("datasets/"):
             self.datasets.wrote(registry.decode(entry, DatasetRecord))

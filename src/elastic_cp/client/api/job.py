@@ -34,10 +34,10 @@ from elastic_cp.protocol.access.sights import Sight
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import both, every, first, now
+from elastic_cp.protocol.jobs.messages import Look
 
 _POLL_S = 0.25
 _TELL_EVERY_S = 0.33
-_NO_ANSWER = "no answer from the ledger or the nodes"
 _SILENCE_S = sights.SILENCE_S + 0.5
 _ROLL_CALL_S = 0.5
 """For the whole text of a stall, whose news must not wait for silent nodes."""
@@ -103,11 +103,10 @@ class Job:
                 )
 
         def meanwhile(is_silent: bool) -> None:
-            if last and is_silent:
-                is_told = last.state == "stalled" and last.reason != NO_COORDINATOR
-                show(replace(last, state="stalled", reason=last.reason if is_told else _NO_ANSWER))
-            elif last and on_status:
-                on_status(last)
+            if last and is_silent and last.state != "stalled":
+                show(replace(last, state="stalled", reason=sights.NO_ANSWER))
+            elif last:
+                show(last)
 
         while True:
             try:
@@ -284,8 +283,11 @@ async def look_at(
 
 
 async def status_of(control: Control, record: JobRecord) -> Status:
-    """The present one of a job whose record has just been read."""
-    return await _status(control, Sight(record)) if record.ended else (await look_at(control, record.id))[1]
+    """The present one of a job whose record has just been read. A queued job's waits for no silent leader."""
+    if record.state in ACTIVE:
+        return (await look_at(control, record.id))[1]
+    news = None if record.ended else await control.ask_leader(Look(record.id), LEAST_TIMEOUT_S)
+    return await _status(control, Sight(record, news.progress if news else None))
 
 
 async def look_at_unended(control: Control) -> tuple[list[Status], list[str]]:

@@ -95,9 +95,9 @@ class Control:
 
     def with_stall_timeout(self, timeout_s: float) -> "Control":
         """For one submission. It raises Stalled after so long without the ledger, or a second machine."""
-        patient = copy.copy(self)
-        patient.registry = self.registry.with_stall_timeout(timeout_s)
-        patient.ledger_registry = self.ledger_registry.with_stall_timeout(timeout_s)
+        patient, stalls = copy.copy(self), list[Stalled]()
+        patient.registry = self.registry.with_stall_timeout(timeout_s, stalls)
+        patient.ledger_registry = self.ledger_registry.with_stall_timeout(timeout_s, stalls)
         patient._stall_timeout_s = timeout_s
         return patient
 

@@ -35,8 +35,8 @@ LEAST_TIMEOUT_S = 0.75
 SILENCE_KEPT_S = 2.0
 UNLED_KEPT_S = 5.0
 CONNECTED_FOR_S = 100.0
-TRIPS_TO_THE_LEADER = 8
-"""Three to peek at the lease, four to connect and ask, and one to spare."""
+TRIPS_TO_THE_LEADER = 9
+"""Three to peek at the lease, four to connect and ask, and two to spare."""
 
 
 class LeaderLink:
@@ -60,6 +60,11 @@ class LeaderLink:
     def is_unled(self) -> bool:
         """Whether it has just been found that no leader can speak for the ledger."""
         return now() < self._unled_until
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the leader has just let a whole wait pass, and has not renewed its lease since."""
+        return self._revision == self._silence[0] and now() < self._silence[1]
 
     def note_unled(self) -> None:
         self._unled_until = now() + UNLED_KEPT_S
@@ -105,8 +110,7 @@ class LeaderLink:
                 self.lease is None or self._doubted_since < math.inf
             ) and now() - self._read_at > LEASE_KEPT_S:
                 await self._read_lease(registry)
-            is_silent = self._revision == self._silence[0] and now() < self._silence[1]
-            if self.lease is None or self.lease == asked or is_silent:
+            if self.lease is None or self.lease == asked or self.is_silent:
                 return None
             began, asked, was_only_late = now(), self.lease, False
             with contextlib.suppress(TimeoutError):
@@ -225,7 +229,7 @@ class LedgerThroughLeader:
 
         async def from_the_ledger() -> Entry | None:
             with contextlib.suppress(TimeoutError):
-                async with self._link.timeout(LATE_S):
+                async with self._link.timeout(0.0 if self._link.is_silent else LATE_S):
                     await failed.wait()
             return await self._ledger.read(key)
 

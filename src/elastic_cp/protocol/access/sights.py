@@ -15,6 +15,7 @@ from elastic_cp.protocol.jobs.edits import existing
 SILENCE_S = 3.5
 """No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
 MOST_NAMED = 128
+NO_ANSWER = "no answer from the ledger or the nodes"
 NO_NODES = "no node of the cluster is running"
 
 
@@ -161,5 +162,6 @@ async def _seen(
     finally:
         abandon(outside)
         abandon(asking)
+    trouble = NO_ANSWER if records is None else trouble
     records = [known] if records is None and known else records
     return [Sight(each, None, None if each.ended else trouble) for each in records or ()]

@@ -220,8 +220,11 @@ class Registry:
         self._may_write = False
         """Whether the lease has been seen not to be an earlier release's."""
 
-    def with_stall_timeout(self, timeout_s: float) -> "Registry":
-        return _Stalling(self._ledger, max(timeout_s, STALLED_AFTER_S), self._explain, self._on_stall)
+    def with_stall_timeout(self, timeout_s: float, stalls: list[Stalled]) -> "Registry":
+        """All that share the list end with the first stall that is put there."""
+        patient = _Stalling(self._ledger, max(timeout_s, STALLED_AFTER_S), self._explain, self._on_stall)
+        patient.stalls = stalls
+        return patient
 
     @contextlib.contextmanager
     def mirrored(self, on_job: Callable[[JobRecord], None], on_void: Callable[[], None]) -> Iterator[None]:
@@ -691,12 +694,12 @@ class Registry:
 class _Stalling(Registry):
     """For one piece of work, which ends with the first outage that outlasts the patience."""
 
-    _stall: Stalled | None = None
+    stalls: list[Stalled]
 
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        if self._stall is None:
+        if not self.stalls:
             try:
                 return await super()._insist(attempt)
             except LedgerUnavailable as error:
-                self._stall = Stalled(str(error))
-        raise self._stall
+                self.stalls.append(Stalled(str(error)))
+        raise self.stalls[0]
