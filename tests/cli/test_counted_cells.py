@@ -41,7 +41,7 @@ def taps(cluster, tmp_path_factory):
 @pytest.mark.parametrize("asked", ASKED)
 def test_the_tensor_and_its_sums_are_those_of_the_files(cluster, taps, asked):
     stored, files = (fit(own, 2, cluster=cluster, allow_overlap=True, **asked) for own in taps[::-1])
-    assert cluster._run(cluster._control.jobs())[-2].layout.grid.is_counted
+    assert cluster.job(cluster.jobs()[-2].job)._record().layout.grid.is_counted
     for name in ("shape", "nnz", "total", "repeats", "dropped_rows", "dates", "weekdays", "partial_dates"):
         assert getattr(stored.summary, name) == getattr(files.summary, name), name
     assert stored.summary.null_loss == pytest.approx(files.summary.null_loss)

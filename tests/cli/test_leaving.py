@@ -31,7 +31,7 @@ def test_a_child_that_exits_leaves_its_parents_cluster_running(tmp_path):
 def test_a_call_during_a_close_gets_our_own_error(cluster):
     """The call begins just after the ledger has been closed."""
     connected, errors = Cluster(cluster.config.path), []
-    ledger = connected._control.registry._ledger
+    ledger = connected._control.ledger_registry._ledger
     close = ledger.close
 
     def ask():

@@ -11,7 +11,7 @@ from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.jobs.messages import ListNodes
 from elastic_cp.protocol.load import room
-from elastic_cp.protocol.storage.garbage_collection import Retentions
+from elastic_cp.protocol.storage.garbage_collection import Sweeper
 from elastic_cp.tensor.layout import needs
 from tests.simulation import inputs, seeds, users
 from tests.simulation.checkers import Violation
@@ -254,11 +254,12 @@ def test_a_job_that_does_not_fit_on_its_share_gets_more(monkeypatch):
 def test_the_checkers_catch_a_node_that_sweeps_one_job_as_if_it_were_another(plant):
     have_loaded = False
 
-    @plant(Retentions, "of")
-    async def all_like_the_last(of, retentions, request):
-        found = await of(retentions, request)
+    @plant(Sweeper, "_sweep")
+    async def all_like_the_last(sweep, sweeper, found):
         last = max(found.values(), key=lambda each: each.before, default=None)
-        return dict.fromkeys(found, last) if have_loaded else found
+        await sweep(
+            sweeper, dict.fromkeys(sweeper._in_memory, last) | found if have_loaded and last else found
+        )
 
     async def story(world, jobs):
         """While a job loads, the bug may instead sweep files before their commit, which is another breach."""

@@ -15,11 +15,18 @@ def lose_a_file(world):
     return lambda: [place.platter.files.update({name: copy}) for place, copy in copies.items()]
 
 
+def go_without_a_leader(world):
+    """No other node takes the lease, or the client would ask that one. Returns the function that ends it."""
+    world.ledger.stranded.extend(world.places)
+    resume = world.leader.pause()
+    return lambda: (world.ledger.stranded.clear(), resume())
+
+
 @scenario()
 async def test_without_a_leader_the_nodes_are_asked_for_their_copies(world):
     await add(world)
     mend = lose_a_file(world)
-    resume = world.leader.pause()
+    resume = go_without_a_leader(world)
     one, (listed,), (_, notes) = await asyncio.gather(
         state_of(world), dataset_states(world.control), unended_jobs(world.control)
     )
@@ -35,7 +42,7 @@ async def test_without_a_leader_no_erasure_is_called_complete(world):
     await erase(world)
     await asyncio.sleep(30)
     assert (state := await state_of(world)).confirmed and not state.erasure
-    resume = world.leader.pause()
+    resume = go_without_a_leader(world)
     assert (await state_of(world)).erasure
     resume()
 

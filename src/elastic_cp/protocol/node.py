@@ -22,7 +22,7 @@ from elastic_cp.protocol.core.peers import Greet, GreetUrgently, Peers, TryPath,
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import both, every, now
+from elastic_cp.protocol.core.tasks import both, every
 from elastic_cp.protocol.core.timeline import GetTimeline, NodeTimeline, Timelines, span
 from elastic_cp.protocol.core.tree_calls import Forward, Forwarder, Replied
 from elastic_cp.protocol.core.watched_disk import GetDiskWait, WatchedDisk
@@ -74,8 +74,6 @@ T = TypeVar("T")
 Handler: TypeAlias = Callable[[Any], Coroutine[Any, Any, Any]]
 
 RELEASE_AFTER_S = 0.5
-RELEASE_SHARE, RELEASE_BYTES = 0.01, 32 << 20
-"""Giving memory back walks the whole heap. So it gets that share of the time, unless so much has come."""
 REMEMBERED_JOBS = 4096
 
 log = logging.getLogger(__name__)
@@ -275,7 +273,6 @@ class Node:
         self._sweeper = Sweeper(
             host.disk, self._store, self._retentions, self._following, self._roles, self._let_go
         )
-        self._released_to, self._release_at = 0, 0.0
         self._has_freed_blocks = False
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
@@ -442,19 +439,11 @@ class Node:
 
     async def _release_memory(self) -> None:
         """Waits a moment first, for the threads of an epoch that has just ended."""
-        host = self._host
-
-        def is_due() -> bool:
-            has_grown = host.resident_bytes() >= self._released_to + RELEASE_BYTES
-            return (self._has_freed_blocks or not self._roles) and (has_grown or now() >= self._release_at)
-
-        if is_due():
+        if not self._roles or self._has_freed_blocks:
             await asyncio.sleep(RELEASE_AFTER_S)
-        if is_due():
-            self._has_freed_blocks, began = False, now()
-            host.release_memory()
-            self._released_to = host.resident_bytes()
-            self._release_at = now() + (now() - began) / RELEASE_SHARE
+        if not self._roles or self._has_freed_blocks:
+            self._has_freed_blocks = False
+            self._host.release_memory()
 
     def _let_go(self, retentions: Mapping[str, storage.Retention]) -> None:
         """Ends the epochs that are over, and frees the memory that no job needs any longer."""

@@ -20,7 +20,7 @@ from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.ping import ping
-from elastic_cp.cluster.processes.heap_trim import keep_within
+from elastic_cp.cluster.processes.heap_trim import Collector, keep_within
 from elastic_cp.cluster.processes.launch import NodePlan
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
@@ -103,7 +103,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         data_folders=config.data_folders,
         wall_clock=time.time,
         cores=resources.cores(),
-        release_memory=resources.release_memory,
+        release_memory=Collector().release_memory,
         resident_bytes=resident_bytes,
         disk_bytes=shutil.disk_usage(me.data_dir).total,
         declared=config.file.declaration(),
