@@ -31,6 +31,7 @@ In one thread, the prototype took 63 ns to decode, 23 to deal and 25 to number a
 | A UUID travels as its digits | 21 bytes a row for 40, and 307 ns for 354 in one thread |
 | The search for a second header in text begins with a column of numbers | 368 ns for 383 |
 | Once a piece has its first rows, the disk is told of the next | Not measurable on four cores, which need a fifth of the disk's rate |
+| An add hashes each file on the node that has just decoded it. It had read all files at once, in another order than the decoders. | Not measurable either. An estimated 0.2 s of a week where the disk is the limit, and fewer reads of a shared folder. |
 
 ## What did not pay
 
@@ -47,5 +48,4 @@ The wrong guess was that smaller batches would keep the passes in the cache.
 
 - One native loop from pages to segments, 20,000 rows at a time, would save an estimated 30 ns. It would be a second reader, which repeats the rules for the plainest Parquet.
 - Reading past the page cache took 0.2 ns a tap for 3.5 to 5.6, and one stream ran at 2.2 GB/s for 1.4. An add would then read each file twice, once for its digest.
-- An add hashes its files while it decodes them, in another order. Where the disk is the limit, hashing afterwards should save about 0.2 s. That is an estimate.
 - Describing a file takes 16 ms, in a dozen checks of about 1 ms each.

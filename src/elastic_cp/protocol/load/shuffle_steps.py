@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -39,6 +39,9 @@ KEPT_ROW_BYTES = 20
 """Of a raw tap in a chunk."""
 MOST_REREADS = 2
 """For the inodes' change times alone. After them, the nodes compare the rows."""
+
+OnRead = Callable[[Member, list[Source]], Awaitable[None]]
+"""Is told of files whose last piece a node has just read. An earlier epoch may have read others."""
 
 
 def in_order(inputs: Inputs) -> list[Source]:
@@ -113,6 +116,7 @@ async def shuffle(
     grid: Grid,
     blocks: Sequence[int],
     vocabularies: dict[int, Labels] | None = None,
+    on_read: OnRead | None = None,
 ) -> None:
     """Completes the placed blocks."""
     pieces, rows = len(pieces_of(inputs)), rows_of(inputs)
@@ -131,7 +135,13 @@ async def shuffle(
         holders = {block: next(iter(begun[keys.grid][block]), next(spare)) for block in range(count)}
         await _complete(view, inputs, keys, holders, [], keeps=keeps)
     await _complete(
-        view, inputs, form, placed, sorted({node.address for node in holders.values()}), keeps=keeps
+        view,
+        inputs,
+        form,
+        placed,
+        sorted({node.address for node in holders.values()}),
+        keeps=keeps,
+        on_read=on_read,
     )
 
 
@@ -151,6 +161,7 @@ async def _complete(
     key_holders: list[str],
     *,
     keeps: bool,
+    on_read: OnRead | None = None,
 ) -> None:
     """Pieces go to whichever node is free and can read them."""
     spec, pieces, work = view.spec, pieces_of(inputs), _lacking(view, form, placed)
@@ -218,6 +229,9 @@ async def _complete(
                     read += rows
                     if request.reads_ahead:
                         ahead.add(node)
+                    ended = [own.source for own in request.orders if own.piece + 1 == own.source.file.pieces]
+                    if on_read and ended:
+                        await on_read(node, ended)
                     view.writer.done = min(1.0, read / total_rows)
             if node in ahead:
                 ahead.remove(node)

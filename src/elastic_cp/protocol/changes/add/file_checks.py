@@ -7,10 +7,12 @@ from typing import TypeVar
 from elastic_cp import objects
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.messages import FindFiles, HashInput
 from elastic_cp.protocol.listing.readers import assigned, in_turns, note_blind, readers
 from elastic_cp.protocol.load.messages import HashFiles
+from elastic_cp.protocol.load.shuffle_steps import OnRead
 
 T = TypeVar("T")
 
@@ -24,6 +26,24 @@ async def digests(view: View, sources: Sequence[Source]) -> dict[str, str]:
         for node in shares
         for own, digest in zip(shares[node], found[node], strict=True)
     }
+
+
+async def digests_beside(
+    view: View, sources: Sequence[Source], shuffle: Callable[[OnRead], Awaitable[None]]
+) -> dict[str, str]:
+    """By path. A file is hashed where it has just been decoded, so the disk serves the decoders first."""
+    found: dict[str, str] = {}
+
+    async def hash_on(node: Member, read: list[Source]) -> None:
+        if files := tuple(own for own in read if not objects.is_url(own.name)):
+            paths = (own.file.path for own in files)
+            found.update(zip(paths, await view.call(node, HashFiles(files)), strict=True))
+
+    remote, _ = await both(
+        digests(view, [own for own in sources if objects.is_url(own.name)]), shuffle(hash_on)
+    )
+    found |= remote
+    return found | await digests(view, [own for own in sources if own.file.path not in found])
 
 
 async def unpacked_digests(view: View, sources: Sequence[Source]) -> dict[str, str]:

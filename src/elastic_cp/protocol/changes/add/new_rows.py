@@ -1,6 +1,7 @@
 """An add's rows: bringing them to the nodes of their ranges, and refusing what a fit of all files would."""
 
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -33,9 +34,9 @@ async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
     view.writer.enter("shuffle")
     earlier, sources = row_checks.earlier_receipts(view, grid), shuffle_steps.in_order(inputs)
     packed = [own for own in sources if codec_of(own.file.path)] if inputs.schema.key else []
-    _, (digests, plain) = await both(
-        shuffle_steps.shuffle(view, inputs, grid, range(grid.blocks), vocabularies),
-        both(file_checks.digests(view, sources), file_checks.unpacked_digests(view, packed)),
+    shuffle = partial(shuffle_steps.shuffle, view, inputs, grid, range(grid.blocks), vocabularies)
+    digests, plain = await both(
+        file_checks.digests_beside(view, sources, shuffle), file_checks.unpacked_digests(view, packed)
     )
     await row_checks.require_one_state(view, inputs, earlier)
     is_table, is_by_add = "from_memory" in view.spec.notes, view.spec.options.order == BY_ADD
