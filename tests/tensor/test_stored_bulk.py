@@ -1,6 +1,7 @@
 """An add stores and counts the same, whether its bulk stays packed or every row is unpacked."""
 
 import random
+import uuid
 
 import msgspec
 import numpy as np
@@ -16,9 +17,15 @@ from tests.tensor.stored_support import HeldDataset
 
 MONDAY, DAY_S, TAPS = 20150, 86400, 1500
 MODES = ["card", "station", "time", "fare"]
+IDS = [
+    int,
+    lambda number: number * 7919**4 % (2**61 - 1),
+    lambda number: str(uuid.uuid5(uuid.NAMESPACE_OID, str(number))),
+]
+"""Only the first rise with time."""
 
 
-def deliveries(folder, rng, days):
+def deliveries(folder, rng, days, id_of=int):
     """Four, of two files and so many days each. A few taps come late, twice, corrected or incomplete."""
     files = [[] for _ in range(8)]
     for number in range(4 * TAPS):
@@ -27,7 +34,7 @@ def deliveries(folder, rng, days):
         row |= {
             "time": np.datetime64(second, "s"),
             "fare": rng.randrange(3),
-            "id": number * 3 ** number.bit_length(),
+            "id": id_of(number),
         }
         files[min(7, (place := 2 * number // TAPS) + rng.choice([0] * 40 + [1, 2]))].append(row)
         while rng.random() < 0.05:
@@ -64,7 +71,7 @@ def history(adds, rng, **options):
 def test_both_ways_agree(tmp_path, monkeypatch, seed):
     rng = random.Random(seed)
     adds, options = (
-        deliveries(tmp_path, rng, rng.choice([1, 7, 7])),
+        deliveries(tmp_path, rng, rng.choice([1, 7, 7]), IDS[seed // 2 % len(IDS)]),
         {"key": ["card", "id"]} if seed % 2 else {},
     )
     monkeypatch.setattr(file_writer, "TILE_ROWS", 20)

@@ -174,11 +174,15 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
             return False
         return Labels.from_arrow(integers).as_text().equals(self)
 
+    def plain_arrays(self) -> tuple[Array, Array | None]:
+        """Its values and its text, as native code can read them."""
+        if (text := self.text) is not None:
+            text = plain(text) if len(text) else np.zeros(1, np.uint8)  # NULL would mean integers
+        return plain(self.values), text
+
     def pointer(self) -> ctypes.c_void_p:
         """A `Labels *` for native code, which keeps its arrays alive."""
-        values, text = plain(self.values), self.text
-        if text is not None:
-            text = plain(text) if len(text) else np.zeros(1, np.uint8)  # NULL would mean integers
+        values, text = self.plain_arrays()
         native = NativeLabels(len(self), values.ctypes.data, None if text is None else text.ctypes.data)
         pointer = ctypes.c_void_p(ctypes.addressof(native))
         pointer.keeps = (native, values, text)  # type: ignore[attr-defined]
@@ -207,7 +211,7 @@ class TextIndex:
 
 def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:
     """`in_hash_order` of all together, which is quicker where their hashes are spread over one range."""
-    arrays = [(plain(own.values), None if own.text is None else plain(own.text)) for own in lists]
+    arrays = [own.plain_arrays() for own in lists]
     described = np.array([(len(own), *map(address, its)) for own, its in zip(lists, arrays, strict=True)])
     count, merged = int(described[:, 0].sum()), np.zeros(1, np.int64)
     rows, values = np.empty(count, np.uint32), np.empty(count + 1, np.int64)

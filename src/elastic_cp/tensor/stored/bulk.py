@@ -7,7 +7,7 @@ Rules:
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -15,11 +15,16 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.stored.columns import VOID, each, looked_up
+from elastic_cp.tensor.stored.file_reader import Cut
+from elastic_cp.tensor.stored.key_sieve import may_be_stored
 from elastic_cp.tensor.stored.row_matcher import ORIGIN, Matcher, without
 from elastic_cp.tensor.stored.rows import PackedRows, Rows, end_of, prefixes
 
 MOST_SPECIAL_SHARE = 0.5
 """Of a bucket's rows. With more, all are unpacked."""
+MOST_SHARE_IN_RANGE = 1 / 64
+"""Where more keys lie within the range of the stored ones, a sieve tells which of them are special."""
+UNPACKED_ROW_BYTES = 64
 _FIRST_LINE = 1 << 39
 """Without a key, special rows are told apart by lines that no other row has."""
 
@@ -46,6 +51,8 @@ class _Held(NamedTuple):
     away: Array
     origins: Array
     """The rows that may come back, and what they are known by."""
+    is_unsifted: bool
+    """Any of its keys may be stored."""
 
 
 class Bulk:
@@ -55,30 +62,47 @@ class Bulk:
         self._lines = _FIRST_LINE
 
     @property
-    def held_bytes(self) -> int:
-        return sum(own.rows.words.nbytes for own in self._held)
+    def weight(self) -> int:
+        """So many unpacked rows take the memory that it holds, or may soon need."""
+        return sum(
+            own.rows.size if own.is_unsifted else own.rows.words.nbytes // UNPACKED_ROW_BYTES
+            for own in self._held
+        )
+
+    @property
+    def is_unsifted(self) -> bool:
+        return any(own.is_unsifted for own in self._held)
 
     def special_rows(self, rows: PackedRows) -> Rows | None:
         """Keeps the others. Gives None, and keeps nothing, if they are too few."""
-        codes = rows.column(self._limits.dated)
+        codes, is_in_range = rows.column(self._limits.dated), self._are_in_range(rows)
         is_usual = self._are_usual(rows, codes)
-        is_special = ~is_usual | self._may_be_stored(rows, codes)
+        is_unsifted = np.count_nonzero(is_in_range) > MOST_SHARE_IN_RANGE * rows.size
+        is_special = ~is_usual if is_unsifted else ~is_usual | is_in_range
+        if self._limits.is_contested.any():
+            is_special |= np.asarray(looked_up(self._limits.is_contested, codes), np.bool_)
         if np.count_nonzero(is_special) > MOST_SPECIAL_SHARE * rows.size:
             return None
         for own in rows.possible_equals(self._matcher.coarsely_compared):
             is_special[own] = True
-        special = rows.unpacked(places := np.flatnonzero(is_special))
-        if not self._has_key:
-            special.columns[ORIGIN] = np.arange(self._lines, self._lines + special.size)
-            self._lines += special.size
-        origins, may_return = (
-            each(self._matcher.numbered(special).columns[ORIGIN], special.size),
-            is_usual[places],
-        )
-        self._held.append(
-            _Held(rows, end_of(rows.labels), is_special, places[may_return], origins[may_return])
-        )
+        special, origins = self._unpacked(rows, places := np.flatnonzero(is_special))
+        away = places[is_usual[places]], origins[is_usual[places]]
+        self._held.append(_Held(rows, end_of(rows.labels), is_special, *away, bool(is_unsifted)))
         return special
+
+    def sifted(self, stored: Iterable[Cut], low: int, high: int) -> Iterator[Rows]:
+        """More special rows: those of a range whose keys may be among all its `stored` rows."""
+        due = [at for at in range(self._count_below(high)) if self._held[at].is_unsifted]
+        if not due:
+            return
+        new, columns = [self._held[at].rows for at in due], list(self._limits.key_ranges or ())
+        for at, is_met in zip(due, may_be_stored(new, stored, columns, low, high), strict=True):
+            held = self._held[at]
+            special, origins = self._unpacked(held.rows, places := np.flatnonzero(is_met & ~held.is_out))
+            held.is_out[places] = True
+            away, origins = np.append(held.away, places), np.append(held.origins, origins)
+            self._held[at] = held._replace(away=away, origins=origins, is_unsifted=False)
+            yield special
 
     def without_returned(self, survivors: Rows) -> Rows:
         """Takes back those of some numbered rows that have a place."""
@@ -91,23 +115,44 @@ class Bulk:
 
     def take(self, high: int) -> Iterator[PackedRows]:
         """The rows below a hash. No row returns to them afterwards."""
-        while self._held:
-            held = self._held[0]
-            count = (
-                len(held.rows.labels)
-                if held.end <= high
-                else int(prefixes(held.rows.labels).searchsorted(high))
-            )
-            if not count:
-                return
-            self._held.popleft()
-            rows = held.rows.of_labels(0, count)
-            if count < len(held.rows.labels):
-                rest, stays = held.rows.of_labels(count, len(held.rows.labels)), held.away >= rows.size
-                away, origins = held.away[stays] - rows.size, held.origins[stays]
-                self._held.appendleft(_Held(rest, held.end, held.is_out[rows.size :], away, origins))
-            if (rows := rows.without(np.flatnonzero(held.is_out[: rows.size]))).size:
+        for held in [self._held.popleft() for _ in range(self._count_below(high))]:
+            assert not held.is_unsifted
+            if (rows := held.rows.without(np.flatnonzero(held.is_out))).size:
                 yield rows
+
+    def _count_below(self, high: int) -> int:
+        """How many of its parts lie below a hash. One that lies on both sides is split."""
+        count = sum(own.end <= high for own in self._held)
+        if count == len(self._held):
+            return count
+        held, labels = self._held[count], self._held[count].rows.labels
+        if not (first := int(prefixes(labels).searchsorted(high))):
+            return count
+        early, late = held.rows.of_labels(0, first), held.rows.of_labels(first, len(labels))
+        is_late, size, flag = held.away >= early.size, early.size, held.is_unsifted
+        self._held[count] = _Held(
+            late, held.end, held.is_out[size:], held.away[is_late] - size, held.origins[is_late], flag
+        )
+        self._held.insert(
+            count,
+            _Held(
+                early,
+                end_of(early.labels),
+                held.is_out[:size],
+                held.away[~is_late],
+                held.origins[~is_late],
+                flag,
+            ),
+        )
+        return count + 1
+
+    def _unpacked(self, rows: PackedRows, places: Array) -> tuple[Rows, Array]:
+        """With the origins that they will have."""
+        special = rows.unpacked(places)
+        if not self._has_key:
+            special.columns[ORIGIN] = np.arange(self._lines, self._lines + special.size)
+            self._lines += special.size
+        return special, each(self._matcher.numbered(special).columns[ORIGIN], special.size)
 
     def _are_usual(self, rows: PackedRows, codes: Array | int) -> Array:
         limits, found = self._limits, np.ones(rows.size, np.bool_)
@@ -122,11 +167,9 @@ class Bulk:
             found &= np.repeat(~is_erased, rows.lengths)
         return found
 
-    def _may_be_stored(self, rows: PackedRows, codes: Array | int) -> Array:
-        limits, found = self._limits, np.full(rows.size, self._limits.key_ranges is not None)
-        for column, (least, greatest) in (limits.key_ranges or {}).items():
+    def _are_in_range(self, rows: PackedRows) -> Array:
+        found = np.full(rows.size, self._limits.key_ranges is not None)
+        for column, (least, greatest) in (self._limits.key_ranges or {}).items():
             own = rows.column(column)
             found &= (least <= own) & (own <= greatest)
-        if limits.is_contested.any():
-            found |= np.asarray(looked_up(limits.is_contested, codes), np.bool_)
         return found

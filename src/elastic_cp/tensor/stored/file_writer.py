@@ -68,6 +68,7 @@ class FileWriter:
         """`lists` has the labels by code of each coded column. The file keeps only those that it uses."""
         self.size_bytes = self.held_bytes = 0
         """So far, and in memory."""
+        self.rows = 0
         self._long_column, self._columns, self._lists = long_column, tuple(columns), lists
         self._numbers = {at: np.full(len(own), -1, np.int32) for at, own in lists.items()}
         self._used = np.zeros((len(columns), 1), np.int64)
@@ -143,9 +144,7 @@ class FileWriter:
             index = msgspec.structs.replace(index, part_table=index.part_table + entry)
             append([sums])
         append([end := np.frombuffer(msgspec.msgpack.encode(index), np.uint8)])
-        return Written(
-            data[:filled], len(end), checksum(end), int(tiles["rows"].sum()), lists, sorted(self._files)
-        )
+        return Written(data[:filled], len(end), checksum(end), self.rows, lists, sorted(self._files))
 
     def _pieces(self, section: _Section) -> Iterator[Array]:
         for page in section.spilled:
@@ -169,6 +168,7 @@ class FileWriter:
     def _make_tile(self, rows: Rows | PackedRows, columns: list[_Part]) -> None:
         hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))
         self._tiles.append((int(hashes[0]), int(hashes[1]), rows.size, rows.value_type))
+        self.rows += rows.size
         parts = [_Part.of(self._packed(Heads(rows.labels, rows.lengths))), *columns]
         for section, part in zip(self._sections, parts, strict=True):
             section.entries.append(part.entry)

@@ -62,13 +62,15 @@ from elastic_cp.tensor.tiles.tile_buffer import KEY_BYTES_A_ROW, Bucket, fewer_f
 
 FILE_BYTES = 32 << 20
 """A file that has grown to this is ended, and saved while the next is made."""
+USUAL_ROW_BYTES = 6
+"""A file of wider rows grows up to twice as large, so that its lists and sums cost a row no more."""
 ROWS_A_FILE_BYTE = 512
 """The files of a dataset of over 17 billion rows are larger if memory allows, so that they stay few."""
 STEP_ROWS = 1 << 17
 """Stored rows that are unpacked at a time."""
 RIVALS_A_ROW, MOST_STEPS_IN_ONE = 4, 16
-WAITING_ROWS, UNPACKED_ROW_BYTES = 1 << 19, 64
-"""New rows that are unpacked at a time. Those of the bulk count by their bytes."""
+WAITING_ROWS = 1 << 19
+"""New rows that are unpacked at a time."""
 
 
 def file_bytes(rows: int, held_bytes: int) -> int:
@@ -274,7 +276,7 @@ class Rewriter:
         while self._reached < high:
             key_bytes = sum(long_keys.text_bytes(own.long_keys) for own in self._waiting)
             waiting = sum(own.size for own in (*self._waiting, *special))
-            waiting += self._bulk.held_bytes // UNPACKED_ROW_BYTES if self._bulk else 0
+            waiting += self._bulk.weight if self._bulk else 0
             is_full = waiting >= min(WAITING_ROWS, self._most_rows) and self._reached > self._advanced
             if is_full or 2 * key_bytes > KEY_BYTES_A_ROW * self._most_rows:
                 high = self._reached
@@ -294,7 +296,7 @@ class Rewriter:
         return high
 
     def files_needed(self, high: int) -> list[int]:
-        if any(giant < high for giant in self._giants):
+        if any(giant < high for giant in self._giants) or (self._bulk and self._bulk.is_unsifted):
             return list(range(len(self._files)))
         others = self._files[self._replaced :]
         candidates = [self._matcher.candidates(rows, others) for rows in self._waiting] if others else []
@@ -306,6 +308,10 @@ class Rewriter:
     def advance(self, portions: Mapping[int, Portion], low: int, high: int) -> Iterator[int | Rivals]:
         """Pauses for `complete`. Between a giant's parts it gives the end of its hash, so files can end."""
         self._whole = {at: own for at, own in portions.items() if at < self._replaced}
+        stored = (cut for _, cut in cuts_of(portions.items(), low, high))
+        if self._bulk and (more := [own for own in self._bulk.sifted(stored, low, high) if own.size]):
+            parts = [*self._waiting, self._settled(Rows.concatenate(more))]
+            self._waiting = deque([Rows.union(parts)])
         rows, most = sum(own.rows for own in portions.values()), rows_like(self._most_rows, portions.values())
         new_rows, whole_rows = (
             sum(own.size for own in self._waiting),
@@ -354,7 +360,8 @@ class Rewriter:
             self._spill()
         least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
         for week, writer in sorted(self._writers.items()):
-            if writer.size_bytes >= least_bytes and size_bytes < self._most_bytes / 2:
+            weight = max(min(writer.size_bytes, USUAL_ROW_BYTES * writer.rows), writer.size_bytes / 2)
+            if weight >= least_bytes and size_bytes < self._most_bytes / 2:
                 size_bytes += writer.size_bytes
                 ended.append(self._end(week, high))
                 self._begun[week] = high - goes_on

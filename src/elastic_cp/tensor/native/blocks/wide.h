@@ -64,12 +64,12 @@ INLINE void look_up_below(const uint32_t *table, int64_t size, const uint32_t *c
 INLINE void load_strided(const uint8_t *from, int64_t stride, int count, uint64_t *restrict to) {
     if (stride == 4) /* the usual case, which as a constant is vectorised */
         for (int i = 0; i < count; i++) to[i] = ((const Unaligned32 *)from)[i];
-    else if (vector_bits == 512 && stride <= WIDE_STRIDE)
-        wide_load(from, stride, count, to);
     else if (stride == 8)
         memcpy(to, from, 8 * count);
     else if (stride == 16)
         for (int64_t i = 0; i < count; i++) to[i] = load(from + 16 * i, 8);
+    else if (vector_bits == 512 && stride <= WIDE_STRIDE)
+        wide_load(from, stride, count, to);
     else
         UNROLLED for (int i = 0; i < count; i++) to[i] = load(from + i * stride, 8);
 }
