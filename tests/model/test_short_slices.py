@@ -32,8 +32,8 @@ def test_only_a_cold_search_of_short_slices_at_a_low_rank_has_smaller_samples(pr
     own, common = samples.training_cuts(problem, True, 0), samples.validation_cuts(problem, True)
     entries = [sum(cut.part for cut in cuts) / 4 * problem.totals.nnz for cuts in (own, common)]
     assert entries == pytest.approx([scale * samples.TRAINING[1], scale * samples.VALIDATION[1]])
-    assert {cut.may_lead for cut in own + common} == {scale < 1}
-    assert not any(cut.may_lead for cut in samples.validation_cuts(problem, False))
+    assert {cut.pool == 1 for cut in own + common} == {scale < 1}
+    assert not any(cut.pool < np.inf for cut in samples.validation_cuts(problem, False))
 
 
 @pytest.mark.parametrize("heavy", [0, 7, 19_999])
@@ -45,7 +45,7 @@ def test_a_sample_of_the_leading_slices_has_its_share_of_a_heavy_one_wherever_th
     truth[0][:, 0] = np.arange(shape[0]) == heavy
     truth[1], truth[2][:] = np.eye(2).repeat(200, axis=0) / 200, 1 / 200
     tensor = Partitioned(*draw_counts(truth, 120_000, seed=2), shape, grid)
-    cuts = [samples.Cut(block, 0.2, 0, may_lead=True) for block in range(4)]
+    cuts = [samples.Cut(block, 0.2, 0, pool=1) for block in range(4)]
     taken = sample(tensor, tensor.problem(Settings(rank=1)), True, cuts).weighed()
     is_heavy = np.concatenate(tensor.rows[1])[taken.indices[:, 0]] < 200
     assert np.bincount(is_heavy, taken.values) == pytest.approx([12_000, 12_000], rel=0.1)

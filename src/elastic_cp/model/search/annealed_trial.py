@@ -23,6 +23,7 @@ from elastic_cp.model.search.newcomers import with_own_component
 from elastic_cp.model.search.row_groups import Grouping
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, scale_of_trials
 from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.solvers.chunks import slices_holding
 from elastic_cp.model.solvers.dominance import hubs_hide_patterns
 from elastic_cp.model.solvers.ill_conditioning import ILL_CONDITIONED, most_are_ill_conditioned
 from elastic_cp.model.solvers.units import ridge_for_counts
@@ -44,6 +45,8 @@ those that the model itself prefers."""
 COOL = 0.15
 """The most heat at which trials are compared, and at which a sample's model is handed on."""
 MOST_SPLITS = 64
+WATCHED_ENTRIES = 10_000
+"""For each component, on which merges are priced. Long slices need not be so many as short ones."""
 MISFITS = 0.005
 """The part of the slices from which a trial starts one new component."""
 
@@ -196,7 +199,11 @@ class _Oven:
     @functools.cached_property
     def _watched(self) -> tuple[Block, Array, Array]:
         """The slices on which components are compared, with their totals and the null model's losses."""
-        some = run_of_slices(self._sample, 0, min(COMPARED_ROWS, len(self._sample.starts) - 1))
+        enough = max(
+            slices_holding(self._sample, 0, WATCHED_ENTRIES * self._rank),
+            2 * SLICES_PER_COMPONENT * self._rank,
+        )
+        some = run_of_slices(self._sample, 0, min(COMPARED_ROWS, enough, len(self._sample.starts) - 1))
         return some, slice_totals(some), self.null_losses(some)
 
     def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array], float]:

@@ -7,6 +7,7 @@ Giants that would drown the rest count for less than they should, or else come w
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -39,6 +40,8 @@ LEAST_COUNTED = 300_000
 """By each searcher. Fewer are not worth another node."""
 ALIKE = 1.25
 """Hashed blocks are fair samples, unless one has this many times the mean block's entries or weight."""
+POOL, LEAST_POOL = 4.0, 1 << 16
+"""A block draws from so many times its sample, and from so many slices. Fewer would miss the busier ones."""
 PIECE, HEAVY = 2, 16
 """In mean slices: the most that a visit should stand for, and the weight from which a slice is cut up."""
 VISITS = 64
@@ -60,8 +63,8 @@ class Cut(msgspec.Struct, frozen=True, array_like=True):
     """Whether every searcher asks for the same, so that it is worth keeping."""
     leading: bool = False
     """Whether the first slices will do, which cost nothing to cut."""
-    may_lead: bool = False
-    """Whether they will do for all but the heavy slices."""
+    pool: float = math.inf
+    """All but the heavy slices are drawn from the first ones, which hold so many times its part."""
 
 
 class Sample(msgspec.Struct, frozen=True, eq=False):
@@ -127,8 +130,8 @@ def training_cuts(problem: Problem, alike: bool, block: int, far: Iterable[int] 
     own, avoided = _layer(problem, block, mode), {_layer(problem, each, mode) for each in far}
     chosen = sorted(range(layers), key=lambda layer: (layer in avoided, (layer - own) % layers))[:count]
     part *= layers / count
-    part, may_lead = part if part < 0.75 else 1.0, _may_lead(problem, alike)
-    return _cuts(problem, chosen, part, 1 + block * alike, for_all=not alike, may_lead=may_lead)
+    part = part if part < 0.75 else 1.0
+    return _cuts(problem, chosen, part, 1 + block * alike, for_all=not alike, pool=_pool_of(problem, alike, part))
 
 
 def validation_sizes(settings: Settings) -> tuple[int, int, int]:
@@ -145,13 +148,16 @@ def validation_cuts(problem: Problem, alike: bool) -> tuple[Cut, ...]:
         part * layers / count,
         0,
         for_all=True,
-        may_lead=_may_lead(problem, alike),
+        pool=_pool_of(problem, alike, part * layers / count),
     )
 
 
-def _may_lead(problem: Problem, alike: bool) -> bool:
-    """Drawing by weight sorts all of a block's slices. With short ones, that costs more than the trials."""
-    return alike and scale_of_trials(problem) < 1
+def _pool_of(problem: Problem, alike: bool, part: float) -> float:
+    """Drawing by weight sorts all of the pool's slices. With short ones, that costs more than the trials."""
+    if not (alike and searches_as_poisson(problem)):
+        return math.inf
+    slices = problem.shape[problem.slice_mode] / problem.grid[problem.slice_mode]
+    return 1.0 if scale_of_trials(problem) < 1 else max(POOL, LEAST_POOL / (part * slices))
 
 
 def counting_cuts(problem: Problem, alike: bool, blocks: Sequence[int]) -> list[tuple[Cut, ...]]:
@@ -233,11 +239,11 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
 
 def _pool(cut: Cut, heavy: Array) -> tuple[Array | slice, Array | float]:
     """The slices to draw from, and the part of each one's weight that the sample is to have."""
-    if not cut.may_lead:
+    if cut.pool * cut.part > 1:
         return slice(None), cut.part
-    count = math.ceil(cut.part * len(heavy))
+    count = math.ceil(cut.pool * cut.part * len(heavy))
     pool = np.append(np.arange(count), count + np.flatnonzero(heavy[count:]))
-    return pool, np.where(heavy[pool], cut.part, 1.0)
+    return pool, np.where(heavy[pool], cut.part, 1 / cut.pool)
 
 
 def _leading(block: Block, slices: int) -> Block:
@@ -374,9 +380,7 @@ def _layer(problem: Problem, block: int, mode: int) -> int:
     return block // math.prod(problem.grid[mode + 1 :]) % problem.grid[mode]
 
 
-def _cuts(
-    problem: Problem, layers: Sequence[int], part: float, seed: int, **options: bool
-) -> tuple[Cut, ...]:
+def _cuts(problem: Problem, layers: Sequence[int], part: float, seed: int, **options: Any) -> tuple[Cut, ...]:
     chosen = set(layers)
     blocks = (
         block for block in range(problem.blocks) if _layer(problem, block, problem.slice_mode) in chosen

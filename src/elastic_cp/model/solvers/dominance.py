@@ -55,16 +55,18 @@ def hubs_of(block: Block) -> list[Hub]:
     out most are taken away one by one, and the hubs end where the next one is smaller by the widest gap.
     They are at most half of a mode's labels.
     """
-    indices, values = block.indices[:PEELED], block.values[:PEELED].astype(np.float64)
+    modes, values = (
+        block.indices[:PEELED].T.astype(np.intp, order="C"),
+        block.values[:PEELED].astype(np.float64),
+    )
     peeled: list[Hub] = []
-    total, room = values.sum(), [np.count_nonzero(np.bincount(labels)) // 2 for labels in indices.T]
+    total, room = values.sum(), [np.count_nonzero(np.bincount(labels)) // 2 for labels in modes]
     while len(peeled) <= MOST_HUBS and min(room) >= 0 and values.any():
-        margins = [np.bincount(labels, values) for labels in indices.T]
+        margins = [np.bincount(labels, values) for labels in modes]
         mode = int(np.argmax([m.max() * math.log(m.max() / m[m > 0].mean()) for m in margins]))
         peeled.append(Hub(mode, int(margins[mode].argmax()), float(margins[mode].max() / total)))
         room[mode] -= 1
-        others = indices[:, mode] != peeled[-1].label
-        indices, values = indices.compress(others, axis=0), values[others]
+        values *= modes[mode] != peeled[-1].label
     return peeled[: _above_the_gap(np.array([each.share for each in peeled]))]
 
 
