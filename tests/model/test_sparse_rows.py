@@ -36,6 +36,20 @@ def test_the_norms_are_those_of_the_dense_rows(rank):
     )
 
 
+@pytest.mark.parametrize("rank", RANKS)
+def test_known_keys_keep_their_shares_and_others_start_even(rank):
+    random, rows = np.random.default_rng(rank), mostly_zeros(rank)
+    keys = np.sort(random.integers(2**64, size=400, dtype=np.uint64))
+    known, wanted = (np.sort(random.permutation(keys)[:count]) for count in (300, 250))
+    totals, places = random.integers(0, 90, 250), random.permutation(rank)
+    found = without_zeros(rows).continued(known, wanted, totals, places)
+    by_key = dict(zip(known.tolist(), rows, strict=True))
+    for key, total, row in zip(wanted.tolist(), totals, found, strict=True):
+        earlier = by_key.get(key, np.zeros(rank))
+        shares = 0.99 * earlier / earlier.sum() + 0.01 / rank if earlier.any() else np.full(rank, 1 / rank)
+        assert row[places] == pytest.approx(total * shares, rel=1e-5)
+
+
 @pytest.mark.parametrize("regroup", [False, True])
 @pytest.mark.parametrize("rank", RANKS)
 def test_the_exported_file_is_that_of_the_dense_rows(rank, regroup, monkeypatch):

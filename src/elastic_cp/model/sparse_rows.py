@@ -40,6 +40,14 @@ class SparseRows(msgspec.Struct, frozen=True, eq=False):
         columns = np.zeros((self.rank, len(self)), np.float32)
         return self._into(columns, "sparse_columns", places, scales.astype(np.float64))
 
+    def continued(self, known: Array, wanted: Array, totals: Array, places: Array) -> Array:
+        """Dense rows with these `totals` for the `wanted` keys, from the shares of those that are `known`.
+
+        Keys are rising uint64. Column i goes to `places[i]`, and every entry is positive.
+        """
+        out, totals = np.empty((len(wanted), self.rank), np.float32), totals.astype(np.float64)
+        return self._into(out, "sparse_continue", known, wanted, len(wanted), totals, places)
+
     def runs(self, length: int) -> Iterator["SparseRows"]:
         end = 0
         for first in range(0, len(self), length):
@@ -47,7 +55,7 @@ class SparseRows(msgspec.Struct, frozen=True, eq=False):
             start, end = end, end + int(np.count_nonzero(np.unpackbits(patterns.view(np.uint8))))
             yield SparseRows(self.rank, patterns, self.values[start:end])
 
-    def _into(self, out: Array, name: str, *arguments: Array) -> Array:
+    def _into(self, out: Array, name: str, *arguments: Array | int) -> Array:
         _call(name, self.patterns, self.values, len(self), self.rank, *arguments, out)
         return out
 

@@ -163,7 +163,7 @@ def figures_of(earlier: ResultFolder, settings: Settings) -> Earlier | None:
     is_cut = any(event.text.endswith(CUT_SHORT) for event in summary.events)
     is_settled = summary.converged and not is_cut and not summary.options.get("fix")
     weekdays = tuple(summary.weekdays) if is_known else ()
-    return Earlier(tuple(summary.weights), gain, weekdays, is_settled)
+    return Earlier(tuple(summary.weights), gain, weekdays, is_settled, summary.job)
 
 
 def notes_on(earlier: ResultFolder, is_read_alike: bool = False) -> dict[str, str]:

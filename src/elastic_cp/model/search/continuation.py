@@ -38,6 +38,8 @@ class Earlier(msgspec.Struct, frozen=True):
     """How many Mondays, Tuesdays and so on it had. Empty unless that is certain."""
     is_settled: bool = True
     """Whether its search and its training both came to their end. If not, as good a gain proves nothing."""
+    job: str = ""
+    """Whose saved version may still have its private rows."""
 
 
 class Counted(msgspec.Struct, frozen=True, eq=False):

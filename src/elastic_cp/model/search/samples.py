@@ -131,7 +131,9 @@ def training_cuts(problem: Problem, alike: bool, block: int, far: Iterable[int] 
     chosen = sorted(range(layers), key=lambda layer: (layer in avoided, (layer - own) % layers))[:count]
     part *= layers / count
     part = part if part < 0.75 else 1.0
-    return _cuts(problem, chosen, part, 1 + block * alike, for_all=not alike, pool=_pool_of(problem, alike, part))
+    return _cuts(
+        problem, chosen, part, 1 + block * alike, for_all=not alike, pool=_pool_of(problem, alike, part)
+    )
 
 
 def validation_sizes(settings: Settings) -> tuple[int, int, int]:

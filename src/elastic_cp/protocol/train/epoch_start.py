@@ -14,6 +14,7 @@ from elastic_cp.protocol.search import generation_steps
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import ranks
+from elastic_cp.protocol.train.earlier_version import earlier_shards
 from elastic_cp.protocol.train.live_center import KeptRange, Start, can_go_on_from
 from elastic_cp.protocol.train.lost_versions import await_holders
 from elastic_cp.protocol.train.routes import Routes
@@ -72,6 +73,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
     dictionaries = (
         generation_steps.shared_dictionaries(view, layout) if warm and warm.rows == first_rows else ()
     )
+    earlier = await earlier_shards(view, layout) if warm and warm.rows == first_rows else {}
     assigned = _assignment_orders(view, assignment, start) if assignment else {}
 
     def request(node: Member) -> m.Serve:
@@ -82,6 +84,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
                 relays[shard],
                 tuple(start.snapshot.sequences[block] for block in layout.sharding.blocks_of(shard)),
                 (kept.node.address, kept.block) if (kept := start.sources.get(shard)) else None,
+                earlier=earlier.get(shard),
             )
             for shard in shards[node]
             if not (assignment and layout.sharding.is_private(shard))

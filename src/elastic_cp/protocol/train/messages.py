@@ -17,7 +17,7 @@ from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.epochs.messages import AsOf
-from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import Schema
 
@@ -99,6 +99,15 @@ class Refitted(Request[None], frozen=True):
     rows: dict[int, np.ndarray]
 
 
+class EarlierShard(msgspec.Struct, frozen=True):
+    """A private shard of the version that a warm start was exported from."""
+
+    rows: Get
+    dictionary: Get
+    places: tuple[int, ...]
+    """Each of its columns' in the warm start."""
+
+
 class ShardOrder(msgspec.Struct, frozen=True):
     dictionary: Located
     rows: Located | None
@@ -110,6 +119,7 @@ class ShardOrder(msgspec.Struct, frozen=True):
     """The address and the block of a worker that has newer rows than `rows`."""
     run: Run | None = None
     """The part of them that is wanted."""
+    earlier: EarlierShard | None = None
 
 
 class AssignmentOrder(msgspec.Struct, frozen=True):

@@ -54,3 +54,24 @@ void sparse_columns(const uint32_t *patterns, const float *values, int64_t count
     for (int64_t row = 0; row < count; row++)
         EACH_VALUE(column) columns[column * count + places[row]] = *values * scales[column];
 }
+
+/* Writes a row for each of the `wanted` keys, which sums to its total. Both lists of keys rise. A known key gets
+ * its row's shares, at the `places` of their columns, but for a hundredth that is even, as other keys' rows are. */
+void sparse_continue(const uint32_t *patterns, const float *values, int64_t count, int64_t rank, const uint64_t *known,
+                     const uint64_t *wanted, int64_t length, const double *totals, const int64_t *places, float *out) {
+    const int64_t words = (rank + WORD - 1) / WORD;
+    for (int64_t row = 0, next = 0; row < length; row++, out += rank) {
+        for (; next < count && known[next] < wanted[row]; next++) EACH_VALUE(column) (void)column;
+        const float *own_values = values;
+        float sum = 0;
+        if (next < count && known[next] == wanted[row]) {
+            EACH_VALUE(column) (void)column, sum += *values;
+            next++;
+        }
+        const float even = totals[row] / rank * (sum > 0 ? 0.01 : 1), scale = totals[row] * 0.99 / sum;
+        for (int64_t column = 0; column < rank; column++) out[column] = even;
+        if (!(sum > 0)) continue;
+        patterns -= words, values = own_values;
+        EACH_VALUE(column) out[places[column]] += *values * scale;
+    }
+}
