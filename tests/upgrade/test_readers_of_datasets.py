@@ -40,7 +40,7 @@ def test_later_adds_are_checked_as_fits_are(release, tmp_path):
         with pytest.raises(InputError, match="2,50"):
             dataset.add(file(1, '"2,50"'))
         for _ in range(2):
-            result = fit(dataset, 1, cluster=cluster, modes=["card", "station", "time:hour"])
+            result = fit(dataset, 1, cluster=cluster, modes=["card", "station", "time:hour-of-week"])
             assert result.summary.options["reader_edition"] == READER_EDITION
             assert result.summary.reading().spelling_edition == 6
             assert dataset.add(file(1, "2.50")).rows == 336
