@@ -2,7 +2,7 @@
 
 An add of a raw week should be bound by decoding and the disk. A prototype without checks, copies or a ledger took a third of the add's time. This entry is about the add's first half, up to each bucket's tile, which a cold fit of files shares.
 
-**That half now takes 0.84 of its processor time.** The prototype's is about two thirds, and decoding alone is a third.
+**That half now takes 0.84 of its processor time, and the shuffle of a cold fit of eight weeks 0.94.** The prototype's is about two thirds, and decoding alone is a third.
 
 ## How it was measured
 
@@ -16,6 +16,8 @@ Four nodes on four cores of a busy Sapphire Rapids VM added 42 million taps of `
 | Python, with the nodes' own duties | 17 | 15 | |
 | NumPy, libc and the files' digests | 14 | 10 | |
 | **In all** | **155** | **130** | |
+
+A long load spreads the fresh pages over more rows, so it gains less: eight weeks took 132 ns a tap, and 141 at `fe49e0b7`.
 
 In one thread, the prototype took 63 ns to decode, 23 to deal and 25 to number and place, where the product took 57, 22 and 34. So its lead came from the checks, the fresh pages and the writing, and not from a better shuffle. That is why the segments and lanes stay.
 
@@ -46,6 +48,6 @@ The wrong guess was that smaller batches would keep the passes in the cache.
 
 ## What is left
 
-- One native loop from pages to segments, 20,000 rows at a time, would save an estimated 30 ns. It would be a second reader, which repeats the rules for the plainest Parquet.
+- One native loop from pages to segments, 20,000 rows at a time, would save an estimated 22 to 30 ns. It would be a second reader, which repeats the rules for the plainest Parquet. Ids that begin with a dictionary, as PyArrow writes them by default, would gain nothing. Nor would files with a zone or a filter.
 - Reading past the page cache took 0.2 ns a tap for 3.5 to 5.6, and one stream ran at 2.2 GB/s for 1.4. An add would then read each file twice, once for its digest.
 - Describing a file takes 16 ms, in a dozen checks of about 1 ms each.
