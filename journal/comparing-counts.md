@@ -55,7 +55,7 @@ So each block now looks at its 128 busiest cards, and the sums carry the most th
 
 ## `changes`
 
-With `INPUT` it runs a warm start and asks that result, which for a mode stops once the rows are loaded. Summing a margin as `anomalies` does would be quicker, but would have needed a second way to handle outages, partial days, private labels and other readings.
+With `INPUT` it runs a warm start and asks that result. For a mode on a running cluster, the job is cancelled once its rows are loaded, and the result is the model of its margins. Summing a margin as `anomalies` does would be quicker, but would have needed a second way to handle outages, partial days, private labels and other readings.
 
 At ranks 8 and 16 without cards, a fall of 30% had been listed for no component. It is now found in 30 of 30 generated pairs of weeks.
 

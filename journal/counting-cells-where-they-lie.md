@@ -17,3 +17,15 @@ Each node counts whole files that it holds. A cell keeps one byte, and carries g
 The block is built by the ordinary builder from one row a cell. So it is the block that the rows would give, and a lost one is made again with the same hash.
 
 The rows are still shuffled where they have values, where a second column of times is a mode, where a node's table would have over 32 cells a row or take too much memory, and after three failures, since only a shuffle keeps its progress.
+
+## Measured
+
+On four nodes with 85 million rows each, on a crowded host, in processor seconds a node:
+
+| Step | Counting | Adding up and building 12.8 million cells |
+|---|---|---|
+| As first built | 1.56 | 0.55 |
+| With the cards' labels unpacked in C | 1.04 | 0.42 |
+| Without unpacking them at all | 0.88 | 0.52 |
+
+Counting includes reading the files and the survey beside it. The loop alone takes 3 ns a row. I had taken the loop for the cost, but half of it was the cards' labels, which such a count never looks at. The load is now shorter than the search, which takes 6 processor seconds on each of four nodes.

@@ -1,5 +1,6 @@
 """`changes`: a table of the newest week's observed counts against those of the weeks before."""
 
+import contextlib
 import warnings
 from datetime import date, timedelta
 from typing import Any, Unpack
@@ -9,20 +10,21 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.api import temporary_jobs
-from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.cluster import Cluster, connected
+from elastic_cp.client.api.load_export import loaded
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.changes.comparison import Comparison, compare
 from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.input_names import cluster_of_dataset
-from elastic_cp.client.options import Location, Options, checked
+from elastic_cp.client.options import Location, Options, checked, settled
 from elastic_cp.client.results.counts import Counted, counted, ends_of, observed_by
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld, were_shown, why_hidden
 from elastic_cp.client.results.modes import numbering_of, time_of
 from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
 from elastic_cp.client.status import OnStatus
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY
 from elastic_cp.tensor.sums.tables import HOUR
 
@@ -69,19 +71,32 @@ def changes(
         options |= Options(since=since if _ends_just_before(result, since) else None, until=until)
         options["time_limit"] = options.get("time_limit") if by == COMPONENT else _ONLY_LOADED_S
         cluster = cluster or cluster_of_dataset(data)
-        with temporary_jobs.deleted_if_failed(cluster, on_status) as watch:
-            result = fit(
-                data,
-                warm_start=result,
-                omit=[mode for mode in result.modes if are_riders(mode) and mode != by],
-                cluster=cluster,
-                nodes=nodes,
-                upload=upload,
-                stall_timeout=stall_timeout,
-                on_status=watch,
-                **options,
-            )
-        temporary_jobs.delete(cluster, result.summary.job)
+        omit = [mode for mode in result.modes if are_riders(mode) and mode != by]
+        if cluster and nodes is None and by != COMPONENT:
+            with connected(cluster) as own:
+                own.wait_for_ledger(stall_timeout)
+                job = own.submit(
+                    data, warm_start=result, upload=upload, stall_timeout=stall_timeout, **settled(options)
+                )
+                try:
+                    result = loaded(job, omit, stall_timeout, on_status)
+                finally:
+                    with contextlib.suppress(ElasticError):  # Someone has deleted it, or the ledger is away.
+                        job.delete()
+        else:
+            with temporary_jobs.deleted_if_failed(cluster, on_status) as watch:
+                result = fit(
+                    data,
+                    warm_start=result,
+                    omit=omit,
+                    cluster=cluster,
+                    nodes=nodes,
+                    upload=upload,
+                    stall_timeout=stall_timeout,
+                    on_status=watch,
+                    **options,
+                )
+            temporary_jobs.delete(cluster, result.summary.job)
     elif given := [name for name, own in options.items() if own]:
         raise InputError(f"--{given[0].replace('_', '-')} is for reading INPUT, and none is given")
     table = _table(result, by, _compared(result, by, since, until))

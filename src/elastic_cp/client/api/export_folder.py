@@ -5,7 +5,7 @@ import contextlib
 import datetime
 import os
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import Path
 
 import msgspec
@@ -54,6 +54,7 @@ async def export_into(
     stall_timeout_s: float,
     began: float | None,
     progress: Callable[[int, int], None],
+    exporter: Callable[[Control, str, int | None, Destination, float], Awaitable[Exported]] = export,
 ) -> None:
     """The result is `<staging>/result`. `places` has the staging folder, and where nodes write instead.
 
@@ -95,7 +96,7 @@ async def export_into(
             rows = {mode: own for mode, own in rows.items() if mode in kept and not own.is_sample}
             summary = with_earlier_labels(summary, rows, judged)
             keep_previous(record, rows, folder)
-        if not exported.layout.has_earlier_weeks:
+        if exporter is not export or not exported.layout.has_earlier_weeks:
             return
         # It goes on beside the writing of the long mode, unless it needs that.
         needs_long = any(summary.modes[summary.slice_mode] in own.labels for own in sums.values())
@@ -104,7 +105,7 @@ async def export_into(
 
     try:
         destination = Destination(write, prepare, for_nodes, omit, progress, describe, by_nodes.append)
-        record = (await export(control, job, version, destination, stall_timeout_s)).record
+        record = (await exporter(control, job, version, destination, stall_timeout_s)).record
     except ExportStalled as error:
         raise Stalled(str(error)) from None
     assert summary is not None

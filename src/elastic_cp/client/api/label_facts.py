@@ -32,7 +32,7 @@ async def with_label_facts(
     folding = await asyncio.to_thread(folding_of, summary)
     masked = folding.modes if folding else ()
     timed = modes_with_strays(layout.schema) if layout.strays else []
-    whole = await _dictionary(control, record.id, layout, {*counted, *short, *masked, *timed}, patience)
+    whole = await dictionary_of(control, record.id, layout, {*counted, *short, *masked, *timed}, patience)
     texts = {mode: whole.labels[mode].to_arrow() for mode in (*masked, *timed)}
     doubts = await asyncio.to_thread(worked_out, summary, folding, texts, whole.margins) if folding else {}
     strays = {
@@ -83,7 +83,7 @@ def _with_unused_rows(layout: Layout) -> list[int]:
     ]
 
 
-async def _dictionary(
+async def dictionary_of(
     control: Control, job: str, layout: Layout, modes: set[int], patience: Patience
 ) -> Dictionary:
     async def load(shard: int) -> Dictionary:

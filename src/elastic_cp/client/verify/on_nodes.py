@@ -45,7 +45,10 @@ class _ByGroups:
     def groups(self, number: int) -> list[tuple[str, int]] | None:
         return list(map(self._factor.place_of, self._run(number))) if self._is_shared else None
 
-    def rows(self, number: int) -> Rows:
+    async def rows(self, number: int) -> Rows:
+        return await asyncio.to_thread(self._read, number)
+
+    def _read(self, number: int) -> Rows:
         labels, rows = zip(*map(self._factor.group, self._run(number)), strict=True)
         return Rows(_labels(pa.concat_arrays(labels), self._mode), np.concatenate(rows))
 
@@ -66,8 +69,9 @@ class _ByHashes:
     def groups(self, _: int) -> None:
         return None
 
-    def rows(self, number: int) -> Rows:
-        return Rows(self._labels.take(own := self.places[number]), self._matrix[own], own)
+    async def rows(self, number: int) -> Rows:
+        own = self.places[number]
+        return await asyncio.to_thread(lambda: Rows(self._labels.take(own), self._matrix[own], own))
 
 
 async def recompute_on_nodes(

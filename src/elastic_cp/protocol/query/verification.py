@@ -91,8 +91,7 @@ class LongFactor(Protocol):
     def groups(self, number: int) -> list[tuple[str, int]] | None:
         """None unless the nodes may be able to read that range's files."""
 
-    def rows(self, number: int) -> Rows:
-        """It may block."""
+    async def rows(self, number: int) -> Rows: ...
 
 
 @dataclass(frozen=True)
@@ -126,7 +125,7 @@ class Check:
                 )
                 if own == Checked():
                     async with room:
-                        long = await asyncio.to_thread(self.long.rows, number)
+                        long = await self.long.rows(number)
                         own = await query.call(address, CheckRange(self.model, long, *rest))
                 if own.unknown_label:
                     raise UnknownLabel(own.unknown_label)
