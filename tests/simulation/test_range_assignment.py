@@ -281,3 +281,20 @@ async def late_parts(world, assignments):
 
 def test_late_parts_of_the_node_that_had_a_range_before_count_for_nothing():
     play_reassigning(late_parts)
+
+
+def test_an_assignment_is_given_up_for_whole_blocks_if_failures_keep_coming():
+    async def story(world, assignments):
+        job = await training(world, exchanges=120)
+        await users.until(world, lambda: world.records[job].layout.loaded)
+        followers(world)[0].kill()
+        await users.until(world, lambda: assignments)
+        late = world.when(lambda seen: request("Work")(seen) and seen.detail.request.is_late)
+        for victim in followers(world)[1:4]:
+            await asyncio.sleep(3)
+            victim.kill()
+            victim.start()
+        await finished(world, job, 120)
+        assert late.done()
+
+    play_reassigning(story, machines=6)

@@ -1,4 +1,4 @@
-"""A running job whose record looks as a release that sampled by the margins left it."""
+"""A running job whose record looks as the first release left it."""
 
 from msgspec.structs import replace
 
@@ -8,8 +8,8 @@ from tests.simulation.scenarios import finished, scenario, training
 
 async def as_released(world, job):
     def change(record):
-        layout = replace(record.layout, problem=replace(record.layout.problem, sampling="margins"))
-        return replace(record, layout=layout, epoch=record.epoch + 1)
+        manifests = tuple(replace(each, objective=None) for each in record.manifests)
+        return replace(record, manifests=manifests, epoch=record.epoch + 1)
 
     return await users.update(world, job, change)
 

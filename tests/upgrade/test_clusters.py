@@ -13,7 +13,7 @@ from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
 LASTING = ("job", "state", "version", "loss", "fit", "rank", "modes", "shape", "nnz", "inputs")
-RESTARTED = ("55dcf9d", "56597c8", "3c045e6", "b34adea")
+RESTARTED = ("55dcf9d",)
 """The releases whose unfinished fits begin again."""
 
 

@@ -37,7 +37,8 @@ LEAST_ENTRIES = ROWS_A_NODE // 2
 """Of a block that is worth cutting up, and of one that is made for a new node."""
 LEAST_GAIN = 1.2
 """How many times as fast an assignment must make the slowest node."""
-RECENT_S = 20.0
+CALM_S = 6.0
+"""After a failure, before whole blocks are cut up."""
 MOST_FETCHED = 0.4
 """Of a share, while failures keep coming: all wait for the fetch and refit, and the epoch may be short."""
 
@@ -96,16 +97,28 @@ def can_reassign(view: View) -> bool:
 
 
 def is_put_off(view: View, layout: Layout) -> bool:
-    """Whether a failure's blocks stay whole at first, so that the surviving workers need not stop."""
-    return (view.state == "stalled" and bool(_periods(view))) or keeps_failing(view, layout)
+    """Whether the blocks stay whole after a failure. Only whole ones can join late, and more may fail.
+
+    If failures keep coming, an assignment is given up for whole blocks too.
+    """
+    if not outlives_epochs(layout.problem):
+        return False
+    if any(opened.ranges for opened in view.opened.values()):
+        return keeps_failing(view) and (
+            layout.grid.in_hash_order or len(copies.stored_on(view)) == layout.grid.blocks
+        )
+    return keeps_failing(view) or (bool(_periods(view)) and _failures_within(view, CALM_S) > 0)
 
 
-def keeps_failing(view: View, layout: Layout) -> bool:
-    """Then whole blocks are worth more than even ones, since only they can join late."""
+def keeps_failing(view: View) -> bool:
+    return _failures_within(view, 2 * CALM_S) > 1
+
+
+def _failures_within(view: View, seconds: float) -> int:
     time, events = view.cluster.host.wall_clock(), view.writer.record.events
-    recent = sum(event.kind == "failure" and time - event.time < RECENT_S for event in events)
-    is_whole = not any(opened.ranges for opened in view.opened.values())
-    return min(recent, view.writer.losses()) > 1 and is_whole and outlives_epochs(layout.problem)
+    return min(
+        sum(each.kind == "failure" and time - each.time < seconds for each in events), view.writer.losses()
+    )
 
 
 def _periods(view: View) -> list[PeriodState]:

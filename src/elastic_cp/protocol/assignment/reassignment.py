@@ -91,7 +91,7 @@ class Pacing:
 
     def _gain(self) -> float:
         """How many times as fast the slowest node's periods would be in another epoch."""
-        if not self._can_reassign or (range_assignment.keeps_failing(self._view, self._layout)):
+        if not self._can_reassign or (range_assignment.is_put_off(self._view, self._layout)):
             return 1.0
         return max(
             self._unevenness(self._newcomers()) / self._accepted, range_assignment.LEAST_GAIN * self._can_join

@@ -5,7 +5,7 @@ import math
 from collections import Counter
 from collections.abc import Awaitable
 
-from elastic_cp.protocol.assignment.range_assignment import can_reassign
+from elastic_cp.protocol.assignment.range_assignment import can_reassign, keeps_failing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.epochs import durability, fallbacks
@@ -154,7 +154,7 @@ def _gains(view: View, usable: list[Member]) -> bool:
     eases = (
         is_movable and len(usable) > len(view.usable) and best < max(Counter(view.blocks).values(), default=0)
     )
-    return eases or durability.can_be_raised(view)
+    return (eases and not keeps_failing(view)) or durability.can_be_raised(view)
 
 
 def _described(view: View, nodes: list[Member]) -> str:

@@ -1,9 +1,10 @@
-"""Restarts a fit that was loaded by a release which sampled absent cells by the margins.
+"""Restarts a fit of one of the first releases whose versions cannot be compared with today's.
 
-Its losses cannot be compared with today's, so it is fitted anew. Its history stays, and the numbers of its
-versions go on rising. If its input is gone it fails instead, and its latest version can still be exported.
+They have no objective, or a loss that was sampled by the margins. The history stays, and their numbers
+go on rising. If the input is gone the job fails instead, and its latest version can still be exported.
 """
 
+from elastic_cp.model.losses import loss_of
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.epochs.view import Superseded, View
@@ -16,7 +17,8 @@ WITHOUT_INPUT = (
 
 
 async def restart_if_old(view: View, layout: Layout) -> None:
-    if layout.problem.sampling != "margins":
+    is_sampled = layout.problem.sampling == "margins" and not loss_of(layout.problem).closed_form
+    if not is_sampled and all(each.objective is not None for each in view.writer.record.manifests):
         return
     files = [source for source in (await job_inputs(view)).sources if not source.upload]
     await note_blind(view, files, Refused("unseen", WITHOUT_INPUT))

@@ -93,7 +93,7 @@ async def newest(view: View, layout: Layout, assignment: Assignment | None = Non
             assignment and view.cluster.members.is_slow(node)
         )  # Its rows are refitted sooner than it sends them.
         for block, position in opened.positions.items()
-        if position.epoch > record.rolled_back_in and (assignment or not position.ranges)
+        if position.epoch > record.rolled_back_in
     ]
     holders.sort(key=lambda each: each.position.has_shared)
     by_step = defaultdict(list)
@@ -113,7 +113,10 @@ async def newest(view: View, layout: Layout, assignment: Assignment | None = Non
             others = [each for _, group in sorted(by_step.items(), reverse=True) for each in group]
             kept = _kept_ranges(assignment, [*exact.values(), *others])
             return Start(_for_blocks(snapshot, layout), sources, _unfitted(assignment, kept, exact), kept)
-        near = {each.block: each for _, group in sorted(by_step.items()) for each in group} | exact
+        if alike[0].position.ranges:  # The blocks are whole again, and take only its shared rows.
+            snapshot, exact = replace(_for_blocks(snapshot, layout), course=None), {}
+        others = [each for _, group in sorted(by_step.items()) for each in group if not each.position.ranges]
+        near = {each.block: each for each in others} | exact
         private = {s: sharding.blocks_of(s)[0] for s in range(sharding.count) if sharding.is_private(s)}
         lost, mode = set(private.values()) - exact.keys(), layout.problem.slice_mode
         if not lost or layout.problem.has_private_slices:  # No other mode's rows can be refitted.
@@ -132,7 +135,10 @@ async def newest(view: View, layout: Layout, assignment: Assignment | None = Non
 def _is_latest(holder: Holder, view: View) -> bool:
     """Whether it has the latest version's own rows. They are resumed for the periods that follow them."""
     latest, position = view.writer.record.latest, holder.position
-    if not (latest and latest.repeats is None and position.has_shared and view.opened[holder.node].periods):
+    if (
+        not (latest and latest.repeats is None and position.has_shared and view.opened[holder.node].periods)
+        or position.ranges
+    ):
         return False
     return position.step == latest.step and position.epoch >= latest.epoch
 
