@@ -62,7 +62,10 @@ def test_a_lost_block_is_shared_out_and_only_its_rows_are_refitted(width):
 
 
 @pytest.mark.parametrize("kind", ["RunTrial", "Work"])
-def test_a_block_without_a_copy_is_read_again_shared_out_and_stored(kind):
+def test_a_block_without_a_copy_is_read_again_shared_out_and_stored(kind, monkeypatch):
+    """The fit is too short to reach an assignment that is put off."""
+    monkeypatch.setattr(range_assignment, "is_put_off", lambda *_: False)
+
     async def story(world, assignments):
         job = await users.submit(world, exchanges=20)
         await world.when(request(kind, at=followers(world)[0]), lambda seen: seen.place.kill())

@@ -1,5 +1,7 @@
 """A running job whose record looks as the first release left it."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from tests.simulation import users
@@ -17,7 +19,10 @@ async def as_released(world, job):
 @scenario()
 async def test_it_begins_again_and_keeps_its_history(world):
     before = await as_released(world, await training(world, exchanges=40))
+    await users.until(world, lambda: world.records[before.id].run)
+    assert (await users.export(world, before.id)).manifest.version == before.version
     after = await finished(world, before.id)
+    assert after.earlier_run is None
     assert (after.state, after.run) == ("converged", 1)
     assert after.versions[: len(before.versions)] == before.versions
 
@@ -28,5 +33,6 @@ async def test_without_its_input_it_fails_and_keeps_its_version(world):
     world.is_input_deleted = True
     before = await as_released(world, job)
     await users.until(world, lambda: world.records[job].state == "failed")
+    await asyncio.sleep(70)  # For a sweep.
     assert (await users.export(world, job)).manifest.version == before.version
     await world.control.delete(job)

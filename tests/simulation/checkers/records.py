@@ -37,6 +37,8 @@ def kept_files(record):
             folders += found.models
     if record.layout:
         folders += filter(None, (record.layout.dictionaries, record.layout.blocks))
+    if record.earlier_run:
+        folders += record.earlier_run[0].dictionaries, record.earlier_run[1].shards
     if record.warm_start:
         folders.append(record.warm_start.rows)
     if record.lists and not (record.change and record.state in ENDED):

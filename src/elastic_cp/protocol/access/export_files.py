@@ -99,6 +99,7 @@ async def _export(
     if needs_hold:
         record = await hold()
         version = record.holds[key].version if key in record.holds else version
+    record = record.with_layout_of(version)
     manifest, layout = kept_version(record, version), record.layout
     assert layout is not None
     outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome

@@ -381,6 +381,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """By rank."""
     manifests: tuple[Manifest, ...] = ()
     """The versions whose files are kept, oldest first."""
+    earlier_run: tuple[Layout, Manifest] | None = None
+    """The latest version of a fit that an upgrade has restarted, until there is a newer one."""
     history: tuple[Version, ...] = ()
     restarted_after: int = 0
     """Versions up to this one were given up by a restart. They stay in the history only for the numbering."""
@@ -515,6 +517,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             found.append(self.layout.dictionaries)
         if self.layout and self.layout.blocks:
             found.append(self.layout.blocks)
+        if self.earlier_run:
+            found += self.earlier_run[0].dictionaries, self.earlier_run[1].shards
         if self.warm_start:
             found.append(self.warm_start.rows)
         if self.lists and not (self.ended and self.change):  # It is never restarted.
@@ -544,6 +548,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             searches=searches,
         )
 
+    def with_layout_of(self, version: int | None) -> "JobRecord":
+        """For an export: as it was before an upgrade restarted it, if the version is from then."""
+        if not self.earlier_run or (version != self.earlier_run[1].version and self.manifests):
+            return self
+        return msgspec.structs.replace(self, layout=self.earlier_run[0], manifests=self.earlier_run[1:])
+
     def restarted(self) -> "JobRecord":
         """The record of a job that begins again from its input. The history stays."""
         return msgspec.structs.replace(
@@ -559,6 +569,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             layout=None,
             searches={},
             manifests=(),
+            earlier_run=None,
             holds={},
             memory_kills=(),
         )
@@ -582,6 +593,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         if best := self.best:
             wanted.add(best.version)
         manifests = tuple(each for each in self.manifests if each.version in wanted)
+        if self.earlier_run and manifests and self.earlier_run[1].version not in wanted:
+            return msgspec.structs.replace(self, holds=holds, manifests=manifests, earlier_run=None)
         unchanged = (len(holds), len(manifests)) == (len(self.holds), len(self.manifests))
         return self if unchanged else msgspec.structs.replace(self, holds=holds, manifests=manifests)
 

@@ -78,7 +78,7 @@ class Attempt:
         if self._refresh.is_adding and self._spec.add:
             self.view.spec = self._spec.add
         if layout := self._writer.record.layout:
-            await old_fits.restart_if_old(self.view, layout)
+            await old_fits.restart_if_old(self._writer, layout)
             return epoch_start.require_files(self.view, layout)
         self._writer.enter("list")
         async with self._past_blind_machines():

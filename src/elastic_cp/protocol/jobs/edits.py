@@ -87,7 +87,7 @@ def existing(job: str, record: JobRecord | None) -> JobRecord:
 
 def kept_version(record: JobRecord, version: int | None) -> Manifest:
     """By default the latest."""
-    kept = {manifest.version: manifest for manifest in record.manifests}
+    kept = {manifest.version: manifest for manifest in record.with_layout_of(version).manifests}
     if not kept:
         why = "changes a dataset, and fits nothing" if record.spec and record.spec.change else None
         raise InputError(f"job {record.id} has no saved version; it {why or f'is {record.state}'}")

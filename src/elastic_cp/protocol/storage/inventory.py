@@ -366,9 +366,15 @@ def with_holders(record: JobRecord, mended: Mapping[str, Stored]) -> JobRecord:
         layout = replace(
             layout, dictionaries=fresh(layout.dictionaries), blocks=layout.blocks and fresh(layout.blocks)
         )
+    if run := record.earlier_run:
+        run = (
+            replace(run[0], dictionaries=fresh(run[0].dictionaries)),
+            replace(run[1], shards=fresh(run[1].shards)),
+        )
     return replace(
         record,
         layout=layout,
+        earlier_run=run,
         searches={
             rank: replace(each, models=tuple(map(fresh, each.models)))
             for rank, each in record.searches.items()
