@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from elastic_cp import Cluster
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.node import Node
+from tests.cluster import spread_node
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
@@ -74,4 +75,5 @@ def _node_in_its_folder(host):
 
 
 if __name__ == "__main__":
+    spread_node.spread_jobs()
     parent.main(_node_in_its_folder)

@@ -69,5 +69,5 @@ def with_outage(rows):
 
 TAP_MODES = ["card", "station", "tapped_at:hour-of-week", "fare"]
 MODES = ("--modes", ",".join(TAP_MODES))
-ENDLESS = {"period": 2**31 - 1, "batch": 1024}
+ENDLESS = {"period": 2**31 - 1, "batch": 1024, "owners": 2}
 """Options under which a job runs until it is cancelled."""

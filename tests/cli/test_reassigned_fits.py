@@ -10,6 +10,7 @@ from elastic_cp import Cluster, generate, verify
 from elastic_cp.cluster import local
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.assignment import range_assignment, reassignment
+from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.train.link import Link
 
@@ -51,6 +52,7 @@ def _moving_node(host):
 
     One of its nodes then ends.
     """
+    allocation.TINY_ROWS = 0
     can_reassign, exchange = range_assignment.can_reassign, Link.exchange
 
     def is_assignment_due(self, controller, tally):

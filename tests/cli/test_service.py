@@ -26,8 +26,8 @@ def at(cluster):
         cluster.job(status.job).delete()
 
 
-def running_job(cluster, path, **options):
-    job = cluster.submit(path, 2, modes=TAP_MODES, **ENDLESS, **options)
+def running_job(cluster, path):
+    job = cluster.submit(path, 2, modes=TAP_MODES, **ENDLESS)
     eventually(lambda: job.status().state == "running")
     return job
 
@@ -62,7 +62,7 @@ def test_an_add_can_have_priority_and_a_submitter(cluster, at, taps_csv):
 
 
 def test_jobs_queue_and_one_ending_badly_does_not_touch_the_next(cluster, at, taps_csv):
-    first, *others = [running_job(cluster, taps_csv, owners=3) for _ in range(3)]
+    first, *others = [running_job(cluster, taps_csv) for _ in range(3)]
     bad, good = cluster.submit(taps_csv, 3), cluster.submit(taps_csv, 3, modes=TAP_MODES, name="Zoë's <b>")
     eventually(lambda: bad.status().ended)  # Its columns are checked before its turn comes.
     assert [status.state for status in cluster.jobs()] == ["running"] * 3 + ["failed", "queued"]

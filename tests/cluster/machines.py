@@ -26,10 +26,10 @@ from elastic_cp.cluster.ledger.etcd_ledger import EtcdLedger
 from elastic_cp.cluster.ledger.etcd_process import LedgerHost
 from elastic_cp.cluster.ledger.member_folder import MemberFolder
 from elastic_cp.cluster.machine import MachineOptions, run_machine
-from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.cluster.setup import init
 from elastic_cp.cluster.storage import disk, disk_ids
 from elastic_cp.protocol.core.ports import LedgerUnavailable
+from tests.cluster import spread_node
 from tests.cluster.subnets import loopback_subnet
 from tests.cluster.waiting import eventually, has_ended
 
@@ -123,7 +123,15 @@ class Machine:
 
 class Machines(list):
     def __init__(
-        self, folder, count=3, *, ledgers=3, nodes=1, data_folders=(), entry=DEFAULT_ENTRY, environment=None
+        self,
+        folder,
+        count=3,
+        *,
+        ledgers=3,
+        nodes=1,
+        data_folders=(),
+        entry=spread_node.ENTRY,
+        environment=None,
     ):
         assert shutil.which("etcd"), "these tests need etcd on the PATH"
         subnet = loopback_subnet()

@@ -43,11 +43,12 @@ from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.epochs.messages import Open
 from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.node import Node
-from elastic_cp.protocol.search.messages import RunTrial
+from elastic_cp.protocol.search.messages import KeepTrial, RunTrial
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.link import Link
 from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.protocol.train.versions import Versions
+from tests.cluster import spread_node
 from tests.faults.record import Recorder, sketch
 from tests.faults.switches import BRAKE_AFTER, Switches
 
@@ -302,7 +303,7 @@ class RecordedNode(Node):
         tree.WIDEST = int(os.environ.get("FAULTS_WIDEST", tree.WIDEST))
         placement.NODES_A_SPARE = int(os.environ.get("FAULTS_NODES_A_SPARE", placement.NODES_A_SPARE))
         if not os.environ.get("FAULTS_FEW_NODES"):
-            allocation.TINY_ROWS, allocation.NODE_COST_ROWS = 0, 1
+            spread_node.spread_jobs()
         if entries := int(os.environ.get("FAULTS_SAMPLE", 0)):
             samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
         if rows := int(os.environ.get("FAULTS_ROWS_A_NODE", 0)):
@@ -450,6 +451,8 @@ class RecordedNode(Node):
                 write("opened", **_epoch(epoch))
             case RunTrial(epoch=epoch, generation=generation):
                 write("trial", **_epoch(epoch), rank=request.rank, generation=generation)
+            case KeepTrial(epoch=epoch, in_memory=True):
+                write("unsaved", **_epoch(epoch), name=request.file)
             case m.Collect(epoch=epoch, exchanges=exchanges):
                 write("collected", **_epoch(epoch), exchanges=exchanges)
             case m.Stage(epoch=epoch) if epoch in self._opened:  # A restarted node refuses a retry.

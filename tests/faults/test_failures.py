@@ -1,5 +1,6 @@
 """Processes and machines fail under a job, while clients read and export. The checker judges each record."""
 
+import json
 import signal
 import time
 
@@ -90,6 +91,17 @@ def test_nodes_are_killed_while_loading_searching_saving_scoring_and_exporting(t
             s.bed.set_trap(point, "kill")
         s.finish(s.submit())
     assert {f"kill at {point}" for point in points} <= s.findings.faults.keys()
+
+
+def test_nodes_are_killed_under_jobs_of_one_block_that_have_saved_nothing(tmp_path):
+    with scenario(tmp_path, environment={"FAULTS_FEW_NODES": "1", "FAULTS_PACE_S": "0"}) as s:
+        s.finish(s.submit())
+        for point in (None, "KeepTrial", "SaveShards", "commit"):
+            if point:
+                s.bed.set_trap(point, "kill")
+            result = s.finish(s.submit(grid=None, owners=None))
+            assert json.loads((result / "result.json").read_text())["grid"] == [1, 1, 1, 1]
+    assert {"kill at KeepTrial", "kill at SaveShards", "kill at commit"} <= s.findings.faults.keys()
 
 
 def test_a_coordinator_wakes_from_a_pause_with_a_commit_in_hand(tmp_path):

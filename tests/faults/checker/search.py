@@ -34,6 +34,8 @@ def _check_generations(record, ledger, findings):
         goes_on = min(begun) >= search["generations"] and not search["done"]
         has_version = opening["latest"] and opening["latest"]["rank"] >= rank
         written = {each["generations"] for each in _searches(ledger, job, epoch, rank)}
+        if unsaved := _unsaved(record, job, epoch):  # Up to the last generation that was kept in memory.
+            written |= set(range(2 + max(int(name.split("-")[-2]) for name in unsaved)))
         findings.require(
             (goes_on or is_lost) and not has_version and begun - {0} <= written,
             "a failure in the search costs one generation at most",
@@ -56,11 +58,20 @@ def _check_starts(record, ledger, findings):
         if rows or (done and not winners and _had_no_time(record, ledger, job, serve["t"])):
             given.add((job, rank))
         is_winner = rows in winners if winners else serve["problem"]["warm"]
+        is_unsaved = not winners and rows in _unsaved(record, job, epoch)
         findings.require(
-            done and (is_winner if rows else (job, rank) in given),
+            is_unsaved or (done and (is_winner if rows else (job, rank) in given)),
             "training starts from the search's winner",
             f"job {job}, epoch {epoch}: {rows} after {done[-1:]}",
         )
+
+
+def _unsaved(record, job, epoch):
+    """The models that a tiny job has kept in memory. It may do so only in its first epoch with a search."""
+    first = min((each["epoch"] for each in record["trial"] if each["job"] == job), default=None)
+    return {
+        each["name"] for each in record["unsaved"] if each["job"] == job and each["epoch"] == epoch == first
+    }
 
 
 def _had_no_time(record, ledger, job, ended_at):
