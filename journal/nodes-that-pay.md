@@ -52,7 +52,13 @@ A checkpoint calls `syncfs`, which also flushes other programs' writes. We have 
 
 ## Results
 
-BENCH
+Ten clients ran 30 or 40 such fits on four machines. The host was busy, and all processes shared four cores. Old and new ran in turn.
+
+| | `fe49e0b7`, three runs | Now, two runs |
+|---|---|---|
+| Jobs a minute | 112, 117, 86 | 293, 246 |
+| Median seconds | 5.2, 5.1, 6.9 | 1.9, 2.2 |
+| The nodes' core-seconds a job | 1.43, 1.30, 1.37 | 0.60, 0.61 |
 
 | One client, one run each | `fe49e0b7` | Now |
 |---|---|---|

@@ -34,8 +34,8 @@ def _check_generations(record, ledger, findings):
         goes_on = min(begun) >= search["generations"] and not search["done"]
         has_version = opening["latest"] and opening["latest"]["rank"] >= rank
         written = {each["generations"] for each in _searches(ledger, job, epoch, rank)}
-        if unsaved := _unsaved(record, job, epoch):  # Up to the last generation that was kept in memory.
-            written |= set(range(2 + max(int(name.split("-")[-2]) for name in unsaved)))
+        if _unsaved(record, job, epoch):  # Then it must write every generation from the first that it does.
+            written |= set(range(min(written - {0}, default=max(begun) + 1)))
         findings.require(
             (goes_on or is_lost) and not has_version and begun - {0} <= written,
             "a failure in the search costs one generation at most",
