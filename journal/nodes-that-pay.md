@@ -45,7 +45,8 @@ A new file in a new folder takes four fsyncs. With one block that left 27 for th
 | One file for each holder, with the labels and the rows | 12, and 12 more with a filter's file | Every reader, the repair and the export would need to know of parts. |
 | **A write-ahead log for small files** (`cluster/storage/write_log.py`) | 9, and 3 more with a filter's file | |
 
-Those counts are by reading. The tests count nine files for a job, and one fsync for a file. Making the log takes a node one more, and a checkpoint two, after 16 MB or ten minutes.
+The first two counts are by reading. On four machines with etcd, one traced fit made 9 fsyncs and 4 writes to the ledger. With a filter it made 12 and **6, which misses the aim of 5**.
+The tests count nine files for a job, and one fsync for a file. Making the log takes a node one more, and a checkpoint two, after 16 MB or ten minutes.
 A checkpoint calls `syncfs`, which also flushes other programs' writes. We have not measured that beside a large job.
 
 **What went wrong.** The log first lay beside `files/`. A test for riders' labels found them there, and it was right: removing a copied folder's files would have missed them.
