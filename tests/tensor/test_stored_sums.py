@@ -19,6 +19,7 @@ QUESTIONS = [
     {"modes": ["time:15min", "card", "station"]},
     {"modes": ["card", "time:date"]},
     {"modes": ["fare", "card"]},
+    {"modes": ["fare", "card", "station"]},
     {"modes": WEEKLY, "day_starts": "03:00"},
     {"modes": WEEKLY, "since": date_of(MONDAY + 3), "until": date_of(MONDAY + 22)},
     {"modes": WEEKLY, "where": [{"name": "station", "keeps": False, "labels": ["other"], "is_list": False}]},

@@ -37,13 +37,13 @@ class _Stored(msgspec.Struct, array_like=True):
 
 
 def _places(columns: Sequence[Column], lists: Mapping[int, Labels], dated: int) -> Places:
+    """Of the columns that have been read."""
+    places = {str(at): (at, np.arange(len(own))) for at, own in lists.items() if columns[at].role == "label"}
+    if dated not in lists:
+        return places
     hours = np.divmod(lists[dated].values // (QUARTERS_A_DAY // HOURS_A_DAY), HOURS_A_DAY)
-    times = {
-        axis: (dated, np.unique(own, return_inverse=True)[1]) for axis, own in zip(TIME, hours, strict=True)
-    }
-    return times | {
-        str(at): (at, np.arange(len(own))) for at, own in lists.items() if columns[at].role == "label"
-    }
+    times = ((dated, np.unique(own, return_inverse=True)[1]) for own in hours)
+    return dict(zip(TIME, times, strict=True)) | places
 
 
 def counted(file: OpenFile, data: Array, dated: int) -> Array | None:
@@ -89,10 +89,10 @@ def _offsets(places: Places, axes: Axes, shape: Sequence[int]) -> dict[int, Arra
 
 def add_file(file: OpenFile, places: Places, tables: Mapping[Axes, Array]) -> bool:
     """Adds all the file's rows to a job's tables, whose axes have these `places`, if its sums serve."""
-    if file.sums is None or DAY not in places:
+    if file.sums is None or () in tables:
         return False
     stored = msgspec.msgpack.decode(file.sums.data, type=_Stored)
-    if stored.dated != places[DAY][0]:
+    if DAY in places and stored.dated != places[DAY][0]:
         return False
     theirs, names, rows = _places(file.index.columns, file.lists, stored.dated), {}, {}
     for axis, (column, own) in places.items():

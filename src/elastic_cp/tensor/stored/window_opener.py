@@ -62,13 +62,12 @@ class WindowOpener(BlockOpener):
     def _take_sums(self, file: int, its: OpenFile) -> None:
         """Any rows that do not count are subtracted when they come."""
         window, tally, codes = self._window, self._sums, self._window.codes[file]
-        if not (self._parts and tally and self._dated_column is not None) or window.may_leave_out(file):
+        if not (self._parts and tally) or window.may_leave_out(file):
             return
-        stamps, modes = tally.stamps[codes[self._dated_column]], self._form.schema.modes
-        places = {
-            DAY: (self._dated_column, stamps >> HOUR_BITS),
-            HOUR: (self._dated_column, stamps % (1 << HOUR_BITS)),
-        }
+        places, modes = file_sums.Places(), self._form.schema.modes
+        if (dated := self._dated_column) is not None:
+            days, hours = np.divmod(tally.stamps[codes[dated]], 1 << HOUR_BITS)
+            places = {DAY: (dated, days), HOUR: (dated, hours)}
         for mode, rows in self._other_modes().items():
             if tally.has(name := modes[mode].name) and (column := window.question.column_of(modes[mode])):
                 places[name] = column, rows[codes[column]]
