@@ -6,8 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from elastic_cp.model.exchange import Plan, Proposal, Report
-from elastic_cp.protocol.core.tasks import Signal
+from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.epochs.periods import Periods
 from elastic_cp.protocol.train import worker
+from elastic_cp.protocol.train.messages import Work
 
 
 @pytest.mark.parametrize(
@@ -19,8 +21,14 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
 ):
     plans, exchanged = iter([Plan(passes=0), Plan(refit=True), None]), []
 
+    problem = SimpleNamespace(slice_mode=0)
+    order = Work(None, problem, 0, 0, {}, Plan(brief=brief), {}, (), 0, None, ())
+
     class Link:
-        sequence = 0
+        sequence, work = 0, order
+
+        def inherit_momentum(self, _):
+            pass
 
         async def first_rows(self):
             return ["rows"]
@@ -28,7 +36,7 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
         async def start_from(self, *_):
             pass
 
-        async def exchange(self, proposals, report, prompt):
+        async def exchange(self, proposals, report, **_):
             self.sequence += 1
             exchanged.extend(each and each.rows for each in proposals)
             return next(plans), ["rows"]
@@ -42,15 +50,12 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
             momentum=None, train=lambda plan, factors, stopped: ([Proposal(*factors)], Report())
         )
 
-    scope, threads = SimpleNamespace(signal=Signal, closed=False), SimpleNamespace(compute=compute)
-    working = worker.Working(SimpleNamespace(scope=scope, threads=threads))
+    blocks = {0: SimpleNamespace(block=SimpleNamespace(indices=None))}
+    threads = SimpleNamespace(compute=compute)
+    working = worker.Working(
+        SimpleNamespace(scope=Scope(), threads=threads, periods=Periods(), blocks=blocks)
+    )
     monkeypatch.setattr(worker, "Link", lambda *_: Link())
     monkeypatch.setattr(working, "_replica", replica)
-    asyncio.run(
-        working.work(
-            SimpleNamespace(
-                block=0, problem=SimpleNamespace(slice_mode=0), refit=False, plan=Plan(brief=brief)
-            )
-        )
-    )
+    asyncio.run(working.work(order))
     assert exchanged == proposed
