@@ -68,6 +68,8 @@ class Following:
         self._heard_at = self._given_at = -math.inf
         self._leaders_followed = 0
         self._answered: Lease | None = None
+        self._had_answered: Lease | None = None
+        """The same before the last heartbeat was sent. A node denies that it leads until it has begun to."""
         self._reached: Lease | None = None
         """Its holder has answered a heartbeat, and has not called since one failed."""
         self._is_in_doubt = False
@@ -105,7 +107,7 @@ class Following:
         failure = self.failure
         is_gone = isinstance(failure, Unreachable) and failure.gone
         denies = isinstance(failure, Refused) and failure.code == "stale"
-        return self._answered == self.lease and (is_gone or denies)
+        return self._had_answered == self.lease and (is_gone or denies)
 
     def calm_for_s(self) -> float:
         """For how much longer the leader is beyond doubt."""
@@ -204,7 +206,7 @@ class Following:
             self._silent_parent = None
 
     async def _beat_leader(self, lease: Lease) -> None:
-        failure = None
+        failure, had_answered = None, self._answered
         try:
             # A slow answer is not given up on at once: a busy machine may need this long to connect.
             beat = self._beat(lease.leader.address, self.pulse.patience_s / 3, to_leader=True)
@@ -221,6 +223,7 @@ class Following:
         elif self.failure and not failure:
             log.info("the leader %s answers", lease.leader.id)
         self.failure, self._reached = failure, self._reached if failure else lease
+        self._had_answered = had_answered
 
     async def _fail_if_vanished(self, leader: Member) -> None:
         def doubt() -> None:
