@@ -15,10 +15,12 @@ import argparse
 import itertools
 import json
 import multiprocessing
+import os
 import random
 import tempfile
 import threading
 import time
+from collections import Counter
 from datetime import date, timedelta
 from pathlib import Path
 from typing import NamedTuple
@@ -133,6 +135,9 @@ class Crowd:
         for client in self._clients:
             client.start()
 
+    def pids(self) -> list[int]:
+        return [client.pid for client in self._clients]
+
     def start(self) -> float:
         self._gates[0].set()
         self._gates[1].wait()
@@ -151,6 +156,18 @@ def leader_of(cluster: Cluster):
     return next(node for node in cluster.nodes() if "coordinator" in node.roles)
 
 
+def core_seconds(machines: Machines, crowd: Crowd, leader_pid: int) -> Counter[str]:
+    """So far, of the processes that still run."""
+    spent = Counter[str]()
+    for process in (each for machine in machines if machine.process for each in machine.processes()):
+        kind = (
+            "leader" if process.pid == leader_pid else "etcd" if process.name() == "etcd" else "other nodes"
+        )
+        spent[kind] += sum(process.cpu_times()[:2])
+    spent["clients"] = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in crowd.pids())
+    return spent
+
+
 def load(crowd: Crowd, options, machines: Machines, cluster: Cluster, taps) -> bool:
     leader = leader_of(cluster)
     if options.kill:
@@ -158,14 +175,21 @@ def load(crowd: Crowd, options, machines: Machines, cluster: Cluster, taps) -> b
             m for m in machines if m.nodes and (m.name == leader.machine) == (options.kill == "leader")
         )
         threading.Timer(options.seconds / 3, victim.kill).start()
-        threading.Timer(options.seconds / 3 + 20, victim.start).start()
-    began, answers = crowd.start(), crowd.answers()
+        cores = psutil.Process(victim.process.pid).cpu_affinity()
+        threading.Timer(
+            options.seconds / 3 + 20, lambda: (os.sched_setaffinity(0, cores), victim.start())
+        ).start()
+    began, before = crowd.start(), core_seconds(machines, crowd, leader.pid)
+    answers = crowd.answers()
+    spent = core_seconds(machines, crowd, leader.pid) - before
     done = [each for each in answers if not each.error]
     ends = sorted(each.ended - began for each in done if each.ended < began + options.seconds)
     wrong = sum(not is_right(each, options.folder / "results", taps) for each in done)
     figures = {"clients": options.clients, "killed": options.kill, "checked": len(done), "wrong": wrong}
     figures |= {"jobs_a_minute": round(60 * len(ends) / options.seconds), **spread(done)}
     figures["longest_pause_s"] = round(max(np.diff(ends), default=options.seconds), 1)
+    if not options.kill:
+        figures["core_ms_a_job"] = {kind: round(1000 * own / len(done)) for kind, own in spent.items()}
     figures["stalls"] = sorted({reason[:40] for each in done for reason in each.stalls})
     print(json.dumps(figures | {"errors": [each.error for each in answers if each.error][:3]}), flush=True)
     return not wrong and len(done) == len(answers) == len({each.job for each in done})
@@ -197,18 +221,30 @@ def write_history(cluster: Cluster, jobs: int, *, kept: bool) -> None:
         print(json.dumps({"deleted": jobs, "seconds": round(time.monotonic() - began, 1)}), flush=True)
 
 
+def divided(cores: list[int], machines: int) -> tuple[list[list[int]], list[int], list[int]]:
+    """A core for each machine, and half of the rest each for the ledger and the clients."""
+    rest = cores[machines:]
+    if len(rest) < 2:
+        raise SystemExit(f"{machines} machines need {machines + 2} cores")
+    return [[core] for core in cores[:machines]], rest[: len(rest) // 2], rest[len(rest) // 2 :]
+
+
 def measure(options) -> bool:
     (data := options.folder / "data").mkdir()
     (results := options.folder / "results").mkdir()
     machines = Machines(options.folder, 3 + options.machines, data_folders=[data])
     for machine in machines[:3]:
         machine.nodes = 0
+    node_cores, ledger_cores, client_cores = divided(sorted(os.sched_getaffinity(0)), options.machines)
+    os.sched_setaffinity(0, client_cores)
     asked = (0, None) if options.step == "burst" else (options.seconds, results)
     crowds = [Crowd(options.clients, machines.path, *asked) for _ in range(1 + (options.step == "history"))]
     taps = generate(data)
     try:
-        for machine in machines:
+        for machine, cores in zip(machines, [ledger_cores] * 3 + node_cores, strict=True):
+            os.sched_setaffinity(0, cores)
             machine.start()
+        os.sched_setaffinity(0, client_cores)
         machines.wait_ready()
         with Cluster(machines.path) as cluster:
             eventually(lambda: sum(node.condition == "up" for node in cluster.nodes()) == options.machines)

@@ -214,13 +214,16 @@ class Control:
             while await self.any_node_runs():
                 await asyncio.sleep(LATE_S)
 
+        async def until_unled() -> None:
+            await first(until_none_vouches(), until_no_node_runs())
+
         async def without_a_leader() -> Any:
             if not link.is_unled:
                 with contextlib.suppress(TimeoutError):
                     async with link.timeout(LATE_S / 2):
                         await failed.wait()
                 # A ledger that is away too is noticed from now on.
-                await both(first(until_none_vouches(), until_no_node_runs()), self.ledger_registry.lease())
+                await both(until_unled(), self.ledger_registry.lease())
                 link.note_unled()
             return await request.carry_out(self.ledger_registry)
 
