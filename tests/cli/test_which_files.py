@@ -4,6 +4,9 @@ import contextlib
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import anomalies, declare_folders
@@ -50,6 +53,20 @@ def test_a_machine_with_the_host_name_of_the_others_is_waited_for(site, tmp_path
         job = submit(site, week)
         assert "waiting for m2" in reason_of_stall(job)
     assert rows_fitted(job, tmp_path / "out") == 3 * ROWS
+
+
+def test_a_result_is_verified_where_its_keys_and_cells_lie_on_several_machines(site, tmp_path):
+    for number, disk in enumerate(site.disks):
+        draw, taps = np.random.default_rng(number), np.arange(ROWS) + number * ROWS // 2
+        (disk / "keyed").mkdir()
+        columns = {mode: draw.integers(0, 12, ROWS) for mode in MODES} | {"tap": taps}
+        pq.write_table(pa.table(columns), disk / f"keyed/part-{number}.parquet")
+    result = site.cluster.submit(OWN / "keyed", 1, modes=MODES, key=["tap"]).finish(tmp_path / "out")
+    assert result.summary.superseded_rows == ROWS
+    verify = "verify", result.path, OWN / "keyed", "--cluster", site.machines.path
+    assert f"{result.summary.nnz:,} nonzeros" in run(*verify).stdout
+    (site.disks[1] / "keyed/part-1.parquet").unlink()
+    assert "superseded rows" in run(*verify, status=1).stderr
 
 
 def test_machines_with_one_host_name_say_loaded_only_with_copies(site):

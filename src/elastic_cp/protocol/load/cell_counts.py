@@ -4,6 +4,7 @@ Each block's cells are added up in a tree of its own, so every node sends its ta
 much. The tables last as long as the epoch. See journal/counting-cells-where-they-lie.md.
 """
 
+import math
 from functools import partial
 
 import numpy as np
@@ -17,7 +18,7 @@ from elastic_cp.protocol.epochs.handouts import Handout, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
-from elastic_cp.protocol.windows.scans import Scanner
+from elastic_cp.protocol.windows.scans import Scanner, cells_worth_counting
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.cell_builder import opened_from
 from elastic_cp.tensor.blocks.draft import Draft
@@ -38,8 +39,8 @@ class CountCells(Request[int | None], frozen=True):
     files: tuple[LocatedTiles, ...]
     rows: int
     """Of all nodes' files."""
-    is_bound: bool
-    """False once the grid has been chosen for cells."""
+    rows_a_node: float | None
+    """Their mean, so that one with only late rows does not decide. None once the grid is for cells."""
 
 
 class SumCells(Request[CellCounts], frozen=True):
@@ -77,8 +78,9 @@ class CellTables:
         scanner = Scanner(
             self._parts, session.threads, session.pool, question, partial(setattr, session, "share_done")
         )
-        memory = min(session.pool.budget, session.host.me.memory_bytes) if request.is_bound else None
-        if (counts := await scanner.count(request.files, question.schema.modes, memory)) is None:
+        memory = min(session.pool.budget, session.host.me.memory_bytes)
+        most = cells_worth_counting(request.rows_a_node, memory) if request.rows_a_node else math.inf
+        if (counts := await scanner.count(request.files, question.schema.modes, most)) is None:
             return None
         self._own = question, counts
         return await session.threads.compute(lambda: int(counts.counts.sum(dtype=np.int64)))

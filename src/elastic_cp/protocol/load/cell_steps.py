@@ -77,9 +77,8 @@ async def _count(view: View, inputs: Inputs, *, is_bound: bool) -> dict[Member, 
     files = await view.cluster.host.threads.quick(lambda: _files_by_node(view, inputs))
     asked, rows = await hand_out(view, files, _question(view, inputs)), shuffle_steps.rows_of(inputs)
     view.go_on("loading")
-    counting = view.each(
-        files, lambda node: CountCells(view.epoch, asked, tuple(files[node]), rows, is_bound)
-    )
+    mean = sum(own.rows for own in tile_files(inputs.sources)) / len(files) if is_bound else None
+    counting = view.each(files, lambda node: CountCells(view.epoch, asked, tuple(files[node]), rows, mean))
     replies = await progress.showing(view, files, counting)
     counted = {node: own for node, own in replies.items() if own is not None}
     if len(counted) < len(replies):

@@ -12,6 +12,7 @@ from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
 from elastic_cp.protocol.query import keys
 from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.shares import QueryNode, Share
+from elastic_cp.protocol.windows.scans import cells_worth_counting
 from elastic_cp.tensor import margins
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.margins import Clock, Margin
@@ -136,7 +137,8 @@ async def _sum_tiles(node: QueryNode, request: SumBy, holding: Holding) -> Summe
     margin, counts = Margin.empty(request.modes, request.clock, request.options), None
     scanner, modes = node.scanner(question), request.counted.modes
     if columns_of_cells(question, modes) and (question.schema.dated_mode or not question.other_times):
-        counts = await scanner.count(tiles, modes, node.host.me.memory_bytes)
+        most = cells_worth_counting(sum(own.tiles.rows for own in tiles), node.host.me.memory_bytes)
+        counts = await scanner.count(tiles, modes, most)
     if counts is None:
         await scanner.read(tiles, margin.add_stored)
     return Summed(margin, CellSample.union(()), counts)

@@ -23,6 +23,11 @@ BYTES_A_CELL = 16
 """Of a node's memory, for its table and for those that it adds up."""
 
 
+def cells_worth_counting(rows: float, memory_bytes: float) -> float:
+    """For a node with so many rows."""
+    return max(FEW_CELLS, min(CELLS_A_ROW * rows, MOST_CELLS, memory_bytes / BYTES_A_CELL))
+
+
 @dataclass(frozen=True)
 class Scanner:
     parts: Parts
@@ -32,13 +37,12 @@ class Scanner:
     on_share_done: Callable[[float], None] = lambda _: None
 
     async def count(
-        self, located: Sequence[LocatedTiles], modes: Sequence[Mode], memory_bytes: float | None
+        self, located: Sequence[LocatedTiles], modes: Sequence[Mode], most_cells: float
     ) -> CellCounts | None:
-        """The rows by the cells of these modes. With `memory_bytes`, None where those are too many."""
+        """The rows by the cells of these modes. None where those are too many."""
         async with self._opened(located) as (files, window):
             counter = await self.threads.compute(lambda: CellCounter(window, modes))
-            most = min(CELLS_A_ROW * sum(own.tiles.rows for own in located), MOST_CELLS)
-            if memory_bytes and counter.cells > max(FEW_CELLS, min(most, memory_bytes / BYTES_A_CELL)):
+            if counter.cells > most_cells:
                 return None
             await self._each(located, files, ALL_HASHES, counter.add, has_heads=counter.needs_heads)
         return await self.threads.compute(counter.finish)
