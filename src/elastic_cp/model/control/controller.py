@@ -35,14 +35,14 @@ from elastic_cp.model.control.lateness import SLIGHT, Lateness, LatenessState
 from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.periods import Periods
 from elastic_cp.model.control.quorum import QUORUM_OF_WORK, Quorum
-from elastic_cp.model.control.stationarity import MANY_SLICES, SHORT_FIT, History, Stationarity, Trend
+from elastic_cp.model.control.stationarity import SHORT_FIT, History, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scalars import as_python
 from elastic_cp.model.solvers.steps import LEAST_STEP, samples_zeros
-from elastic_cp.model.training.budget import REFIT_SHARE, first_share, has_long_passes
+from elastic_cp.model.training.budget import MANY_SLICES, REFIT_SHARE, first_share, has_long_passes
 from elastic_cp.model.training.groups import estimated_part, needs_confirming
 from elastic_cp.model.training.merge_rule import center_rate
 from elastic_cp.model.training.pass_estimates import can_estimate

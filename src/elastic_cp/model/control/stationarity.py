@@ -17,6 +17,7 @@ from elastic_cp.model.exchange import ProgressEstimate
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import samples_zeros
+from elastic_cp.model.training.budget import MANY_SLICES
 from elastic_cp.model.training.groups import has_slight_noise, noisy_groups
 
 HORIZON = 200
@@ -29,8 +30,6 @@ LEAST_DRAWN_GAIN = 0.01
 """Of the deviance, where a log link draws its zeros. No sample tells a hundredth of that from no gain."""
 GROUP_GAIN = 0.12
 """The same for a group. Half of what "converged" allows, since neighbouring labels may gain together."""
-MANY_SLICES = 1 << 15
-"""With fewer, a group may be a handful of them whose gain on the null model is near zero."""
 NEAR_ZERO, NEAR_ZERO_RIGOUR, NEAR_ZERO_PATIENCE = 0.1, 10, 2
 """Where a small group has under this part of the median gain, a 512th may have next to none. So groups must
 then be so many times as slow, until the fit has gone this many times as far as to its first convergence."""

@@ -23,6 +23,8 @@ LEAST_SHARE_ENTRIES = 1 << 22
 """In a block. Shares cost two exchanges more, which shorter periods would not make up for."""
 LONG_PASS_ENTRIES = 1 << 24
 """For each thread. A pass over so many takes longer than an exchange."""
+MANY_SLICES = 1 << 15
+"""With fewer, a group may be a handful of them whose gain on the null model is near zero."""
 
 
 def is_large(problem: Problem) -> bool:

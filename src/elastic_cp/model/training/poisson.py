@@ -17,7 +17,6 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.control.stationarity import MANY_SLICES
 from elastic_cp.model.exchange import Counts, Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
@@ -37,7 +36,7 @@ from elastic_cp.model.solvers.exposure import (
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.block_loss import kernel_can_score, poisson_null_losses, poisson_score
-from elastic_cp.model.training.budget import Budget, is_large
+from elastic_cp.model.training.budget import MANY_SLICES, Budget, is_large
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
