@@ -79,6 +79,10 @@ class Bridge:
         finally:
             future.cancel()
 
+    def begin(self, work: Coroutine[Any, Any, None]) -> None:
+        """Runs `work` until it ends, or the bridge closes. Nothing may depend on its outcome."""
+        self._start(work, lambda: work)
+
     def _start(
         self, work: Coroutine[Any, Any, T], wrapped: Callable[[], Coroutine[Any, Any, T]]
     ) -> concurrent.futures.Future[T]:

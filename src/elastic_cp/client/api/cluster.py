@@ -109,6 +109,7 @@ class Cluster:
         self._bridge, self._run = bridge, bridge.run
         explain = functools.partial(_why_waiting, self.config, network)
         self._control = Control(network, ledger, explain=explain, on_stall=on_stall, ask_kernel=ask_kernel)
+        bridge.begin(self._control.link.connect())
 
     @functools.cached_property
     def _filter_labels(self) -> FilterLabels:

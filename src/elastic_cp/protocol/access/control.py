@@ -153,14 +153,17 @@ class Control:
             record = JobRecord(id=job, submitted_at=at, spec=spec, uploading=uploading)
             await self._until_the_ledger_answers()
             submissions.begun(job)
-            found = await self._write(m.Submit(record.with_event(Event(at, "note", "submitted"))))
-            if isinstance(found, JobRecord) and (found.submitted_at, found.party) == (at, record.party):
+            answer = await self._write(m.Submit(record.with_event(Event(at, "note", "submitted"))))
+            if answer.outcome == "accepted":
                 return job
             submissions.undone(job)
-            if not isinstance(found, JobRecord):
-                wait = f"try again in {math.ceil(found)} s"
-                raise Busy(f"the cluster has as many unfinished jobs as it takes; {wait}", found)
-            existing(job, found)
+            if answer.outcome == "deleted":
+                raise InputError(f"job {job} was deleted")
+            if answer.outcome == "full":
+                wait = f"try again in {math.ceil(answer.retry_after_s)} s"
+                raise Busy(
+                    f"the cluster has as many unfinished jobs as it takes; {wait}", answer.retry_after_s
+                )
 
     async def _until_the_ledger_answers(self) -> None:
         """So that its outage fails a submission before the job may come to run."""

@@ -12,8 +12,9 @@ import random
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
+from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import distance
-from elastic_cp.protocol.core.peers import ask
+from elastic_cp.protocol.core.peers import Greet, ask
 from elastic_cp.protocol.core.ports import AskKernel, Entry, Ledger, LedgerUnavailable, Network, Request
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import LEASE_KEY, Registry, new_token
@@ -49,6 +50,7 @@ class LeaderLink:
         self._network, self._registry, self._excuses = network, registry, Excuses(ask_kernel)
         self._revision, self._read_at, self._answered_at = 0, -math.inf, -math.inf
         self._doubted_since, self._unled_until = math.inf, -math.inf
+        self._peeking = asyncio.Lock()
         self._silence = 0, 0.0
         """The lease's revision when its leader last gave no answer, and until when that counts."""
 
@@ -85,6 +87,14 @@ class LeaderLink:
             return distance.allowance_s(seconds, 0 if is_connected else TRIPS_TO_THE_LEADER)
 
         return fair_timeout(seconds, is_excused, allowance_s)
+
+    async def connect(self) -> None:
+        """One quiet attempt, beside whatever the caller does before its first request."""
+        with contextlib.suppress(ElasticError):
+            async with self._peeking:
+                self._note_lease(*await self._registry.peek_lease())
+            if self.lease:
+                await ask(self._network, self.lease.leader.address, Greet(), LATE_S)
 
     async def insist(
         self, request: Request[T], failed: asyncio.Event | None = None, *, held_s: float = 0.0
@@ -185,10 +195,16 @@ class LeaderLink:
             self.candidates = tuple(self._random.sample(addresses, len(addresses)))
 
     async def _read_lease(self, registry: Registry) -> None:
+        read_at = self._read_at
+
         async def peek() -> tuple[Lease | None, int]:
-            with contextlib.suppress(LedgerUnavailable):
-                if (found := await registry.peek_lease())[0]:
-                    return found
+            async with self._peeking:
+                if self._read_at > read_at:
+                    return self.lease, self._revision
+                with contextlib.suppress(LedgerUnavailable):
+                    if (found := await registry.peek_lease())[0]:
+                        self._note_lease(*found)
+                        return found
             return await registry.lease()
 
         async def read_later() -> tuple[Lease | None, int]:
@@ -196,8 +212,10 @@ class LeaderLink:
             await distance.sleep(PEEK_S, 4)
             return await registry.lease()
 
-        lease, self._revision = await first(peek(), read_later())
-        self._read_at = now()
+        self._note_lease(*await first(peek(), read_later()))
+
+    def _note_lease(self, lease: Lease | None, revision: int) -> None:
+        self._revision, self._read_at = revision, now()
         self._follow(lease)
 
     def _follow(self, lease: Lease | None) -> None:

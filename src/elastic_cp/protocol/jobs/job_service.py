@@ -75,7 +75,7 @@ class JobService:
                 await self._require_readable(*request.jobs)
                 return await _in_time(self._delete(request), WRITE_S)
 
-    async def _submit(self, record: JobRecord) -> JobRecord | float:
+    async def _submit(self, record: JobRecord) -> m.Admission:
         catalog, job = self._catalog, record.id
         if not catalog.is_whole:
             await catalog.changed.until(lambda: catalog.is_whole)
@@ -86,7 +86,7 @@ class JobService:
         if is_full and job not in self._admitted:
             await catalog.confirm()  # An earlier leader may have accepted it.
             if job not in catalog.records and job not in self._admitted:
-                return min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S)
+                return m.Admission("full", min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S))
         created: asyncio.Future[JobRecord] = asyncio.get_running_loop().create_future()
         self._submitted.append((record, created))
         self._admitted.add(job)
@@ -94,7 +94,7 @@ class JobService:
             async with self._creating:
                 while not created.done():
                     await self._create_some()
-            return created.result()
+            return m.Admission.of(record, created.result())
         finally:
             created.cancel()
             self._admitted.discard(job)

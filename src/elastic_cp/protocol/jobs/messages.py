@@ -1,5 +1,7 @@
 """What clients ask of the leader. `job_service.py` answers the requests about jobs."""
 
+from typing import Literal
+
 import msgspec
 
 from elastic_cp.protocol.core.backups import FilesKept
@@ -85,13 +87,22 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     """In the queue, or for its nodes' cores."""
 
 
-class Submit(Request[JobRecord | float], frozen=True):
-    """Answered with the record that has this id, or with the seconds after which to try again."""
+class Admission(msgspec.Struct, frozen=True):
+    outcome: Literal["accepted", "deleted", "taken", "full"]
+    """A repeat may find its job deleted. An id is taken if another submission has it."""
+    retry_after_s: float = 0.0
 
+    @classmethod
+    def of(cls, submitted: JobRecord, found: JobRecord) -> "Admission":
+        is_same = (found.submitted_at, found.party) == (submitted.submitted_at, submitted.party)
+        return cls("deleted" if found.deleted else "accepted" if is_same else "taken")
+
+
+class Submit(Request[Admission], frozen=True):
     record: JobRecord
 
-    async def carry_out(self, registry: Registry) -> JobRecord | float:
-        return await registry.create_job(self.record)
+    async def carry_out(self, registry: Registry) -> Admission:
+        return Admission.of(self.record, await registry.create_job(self.record))
 
 
 class Amend(Request[JobRecord], frozen=True):
