@@ -149,3 +149,18 @@ def test_a_worker_that_goes_on_from_another_exchange_is_caught(plant):
     plant(live_center, "_last")(lambda *_: mock.ANY)
     with pytest.raises(Violation, match="P2"):
         play(a_step_is_not_read, World(0, BLOCKS))
+
+
+def test_a_replacement_takes_a_second_block_off_a_survivor_and_nobody_else_starts_anew(plant):
+    async def story(world):
+        job = await loaded(world, exchanges=60)
+        followers(world)[0].kill()
+        await asyncio.sleep(2)
+        orders, new = watch_work(world, plant), world.add_place("new")
+        new.start()
+        await asyncio.wait_for(world.when(request("Work", at=new)), 3)
+        await finished(world, job)
+        assert sum(order.goes_on for order in orders) == BLOCKS - 1
+        assert not any(order.refit for order in orders)
+
+    play(story, World(0, BLOCKS))

@@ -5,7 +5,7 @@ import math
 from collections import Counter
 from collections.abc import Awaitable
 
-from elastic_cp.protocol.assignment.range_assignment import can_reassign, keeps_failing
+from elastic_cp.protocol.assignment.range_assignment import can_reassign, is_put_off, keeps_failing
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.epochs import durability, fallbacks
@@ -121,7 +121,10 @@ async def _leave_for_a_better_view(attempt: Attempt) -> None:
             is_better = has_others and evacuation.is_past_input(writer.record) and now() >= stays_until
         else:
             is_better = has_changed and _gains(view, usable)
-        if is_better and (attempt.is_searching or (training and training.steps.saved_at > wanted_at)):
+        is_free = has_changed and bool(training and training.steps.would_go_on) and _relieves(view, usable)
+        if is_free or (
+            is_better and (attempt.is_searching or (training and training.steps.saved_at > wanted_at))
+        ):
             await writer.write(lambda record: writer.noted(record, "moving work to other nodes"))
             raise Recover
         if is_better and training:
@@ -155,6 +158,18 @@ def _gains(view: View, usable: list[Member]) -> bool:
         is_movable and len(usable) > len(view.usable) and best < max(Counter(view.blocks).values(), default=0)
     )
     return (eases and not keeps_failing(view)) or durability.can_be_raised(view)
+
+
+def _relieves(view: View, usable: list[Member]) -> bool:
+    """Whether new nodes can take the second blocks that a failure has given to others."""
+    layout, members = view.writer.record.layout, view.cluster.members
+    if not (
+        layout and is_put_off(view, layout) and (layout.grid.in_hash_order or evacuation.are_stored(layout))
+    ):
+        return False
+    new = set(usable).difference(view.usable, members.speeds.unheard)
+    count = len(view.workers) + sum(node.works and not members.is_slow(node) for node in new)
+    return len(view.workers) < len(view.blocks) <= count
 
 
 def _described(view: View, nodes: list[Member]) -> str:

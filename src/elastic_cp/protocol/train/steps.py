@@ -136,6 +136,11 @@ class Steps:
             for signal in self._sealed:
                 signal.notify()
 
+    @property
+    def would_go_on(self) -> bool:
+        """Whether an end of the epoch would stop no worker, and they have more than the last refit to do."""
+        return self._outlives and not self._is_pausing and self._controller.takes_late_blocks
+
     def _orders(self, blocks: Iterable[int], *, is_late: bool) -> list[tuple[Member, m.Work]]:
         view, latest = self._view, self._latest
         snapshot = latest.packed() if self._resumable else None
