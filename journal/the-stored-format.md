@@ -1,5 +1,7 @@
 # One new format for datasets, in two steps
 
+The second step came out otherwise: tiles kept their own labels, and nothing had to migrate. [Opening a window](opening-a-window.md) says why, and what numbered cards would still gain.
+
 **The problem.** Two remedies change what a dataset stores: [empty cells](empty-cells.md) and [a declared order with hashes of lost rows](the-order-of-a-datasets-files.md). A quicker refresh will change the tiles again, since it numbers each card once and stores the kernel's keys. Users should migrate once, and neither step should undo the other.
 
 **The rule.** Whatever is not a row's cells lies beside the tiles, addressed by week and by range of card hashes. Only the tiles' inner layout is then left to change, under the same new numbers: 5 for records and files, and 3 for tiles.

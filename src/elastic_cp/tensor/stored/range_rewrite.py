@@ -63,7 +63,7 @@ from elastic_cp.tensor.tiles.tile_buffer import KEY_BYTES_A_ROW, Bucket, fewer_f
 FILE_BYTES = 32 << 20
 """A file that has grown to this is ended, and saved while the next is made."""
 USUAL_ROW_BYTES = 6
-"""A file of wider rows grows up to twice as large, so that its lists and sums cost a row no more."""
+"""If memory allows, a file of wider rows grows up to twice as large, to share its lists and sums."""
 ROWS_A_FILE_BYTE = 512
 """The files of a dataset of over 17 billion rows are larger if memory allows, so that they stay few."""
 STEP_ROWS = 1 << 17
@@ -360,12 +360,17 @@ class Rewriter:
             self._spill()
         least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
         for week, writer in sorted(self._writers.items()):
-            weight = max(min(writer.size_bytes, USUAL_ROW_BYTES * writer.rows), writer.size_bytes / 2)
-            if weight >= least_bytes and size_bytes < self._most_bytes / 2:
+            if self._weight(writer) >= least_bytes and size_bytes < self._most_bytes / 2:
                 size_bytes += writer.size_bytes
                 ended.append(self._end(week, high))
                 self._begun[week] = high - goes_on
         return ended
+
+    def _weight(self, writer: FileWriter) -> float:
+        """The bytes that its file counts for."""
+        if 2 * self._file_bytes > self._most_bytes:
+            return writer.size_bytes
+        return max(min(writer.size_bytes, USUAL_ROW_BYTES * writer.rows), writer.size_bytes / 2)
 
     def _spill(self) -> None:
         if self._is_full() and self._pool.has_disk:
