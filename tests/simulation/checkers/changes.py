@@ -164,9 +164,24 @@ class ChangeChecker:
                 for each in versions
                 for path in each.files.difference(spec.inputs)
             )
+        if doubt := re.match(r"(\S+) would change \d+ rows, of [-0-9]+ to ([-0-9]+)", job.reason):
+            path, last = doubt[1], date.fromisoformat(doubt[2])
+            return path in spec.inputs and any(
+                path not in each.files
+                and last < each.before
+                and self._moves_back(path, each.files.union(spec.inputs), each.before)
+                for each in versions
+            )
         if self._feed.bad_file in spec.inputs and "torn.parquet" in job.reason:
             return True
         return not all(each.files for each in versions[bool(spec.inputs) :])
+
+    def _moves_back(self, path, files, before):
+        """Whether that file moves a tap from a kept day into a dropped one, as an old copy would."""
+        earlier = (row for own in sorted(files) if own < path for row in self._feed.files[own])
+        days = {row.transaction: row.time.date() for row in earlier}
+        rows = self._feed.files[path] if self._feed.has_key and not self._feed.reverts else ()
+        return any(row.time.date() < before <= days.get(row.transaction, date.min) for row in rows)
 
     def _check_purged(self, names):
         """But for copies that an old disk has brought back."""
