@@ -82,3 +82,17 @@ We guessed that Typer's building of 25 commands was dear. It takes 6 ms.
 A warm submission on a VM took about 1.2 s: 0.2 for Python and Typer, 0.3 for NumPy, Arrow and the protocol, 0.28 to open the cluster, 0.08 to read the earlier result and 0.3 for calls.
 Opening was the import of aiohttp, which loads the system's certificates for contexts that we never use. The ledger now posts with h11, in about 60 lines. Outside
 its phases a cold fit took 1.2 to 1.3 s before and 1.05 to 1.35 after, on different runs and machines, so the 0.2 s that the import cost is not clearly visible in whole fits.
+
+## A client of a running cluster
+
+With no nodes to start, nothing hides the client's imports. They took 0.9 s of a refresh, and the aim is 0.3. **It is missed.**
+
+Typer and the Pydantic that it loads took 150 to 200 ms on a busy machine. Click takes 11 and argparse 3. So `cli/arguments.py` turns the same annotations into Click's commands, and only the command that is run is imported. Help is now plain text. A parser of our own would have saved 8 ms more, and had to be maintained.
+
+What a refresh then imported, in milliseconds of a processor on a busy machine, at the best of three:
+
+| asyncio and msgspec | NumPy | Arrow | The commands | Our other 465 modules |
+|---|---|---|---|---|
+| 66 | 57 | 87 | 24 | 262 |
+
+A submission runs functions of about 160 of our modules or of those they need. The others come with the export and with the records of the protocol, whose modules also hold the nodes' code. Sparing them takes about 80 imports moved into functions, for an estimated 0.17 s, and an export needs most of them later.
