@@ -44,13 +44,18 @@ INLINE vector picked(vector so_far, vector from, mask components, int64_t v, int
     return _mm512_mask_permutexvar_ps(so_far, has, (__m512i)components, from);
 #else
     (void)half;
-    return (vector)((mask)so_far | ((mask)_mm256_permutevar8x32_ps(from, (__m256i)components) & (components >> 3 == (int)v)));
+    const vector has = (vector)((mask)splat(1) & (components >> 3 == (int)v));
+    return so_far + has * _mm256_permutevar8x32_ps(from, (__m256i)components);
 #endif
 }
 
-/* Turns the buffered products into NARROW vectors for each LANES entries, in place. */
-INLINE void narrow_products(const struct state *s, int64_t count, mask components, int64_t n) {
+/* Gives NARROW vectors for each LANES entries: from the buffered products, in place, or else from the rows of three
+ * shared modes at `index`. It reads up to AHEAD + LANES entries past the end of those. */
+INLINE void narrow_products(const struct state *s, const uint16_t *index, int is_buffered, int64_t count, mask components,
+                            int64_t n) {
     vector *out = (vector *)s->products;
+    const vector *outer = (const vector *)s->rows, *middle = outer, *inner = outer;
+    if (!is_buffered) middle += s->first_row[1] * n, inner += s->first_row[2] * n;
     for (const vector *in = out; count > 0; count -= LANES, in += LANES * n, out += NARROW) {
         vector rows[NARROW], fours[2][4];
 #pragma GCC unroll 8
@@ -58,8 +63,19 @@ INLINE void narrow_products(const struct state *s, int64_t count, mask component
             rows[i] = splat(0);
             for (int half = 0; half < LANES / NARROW; half++) {
                 const int entry = i / 4 * (LANES / 2) + 4 * half + i % 4;
-                EACH(v) rows[i] = picked(rows[i], in[entry * n + v], components, v, half);
+                if (is_buffered) {
+                    EACH(v) rows[i] = picked(rows[i], in[entry * n + v], components, v, half);
+                    continue;
+                }
+                const uint16_t *at = index + 3 * entry;
+                const vector *a = row_at(outer, at[0], n), *b = row_at(middle, at[1], n), *c = row_at(inner, at[2], n);
+                prefetch(row_at(outer, at[3 * AHEAD], n), n);
+                EACH(v) rows[i] = picked(rows[i], b[v] * c[v] * a[v], components, v, half);
             }
+        }
+        if (!is_buffered) {
+            index += 3 * LANES;
+            for (int at = 0; at < 3 * LANES; at += 32) __builtin_prefetch(index + 16 * AHEAD + at);
         }
         for (int i = 0; i < 2; i++) {
             const vector *r = rows + 4 * i;

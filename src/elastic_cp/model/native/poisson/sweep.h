@@ -152,8 +152,12 @@ INLINE void add_runs(struct state *s, int64_t first, int64_t count, const vector
     }
 }
 
+INLINE int has_usual_modes(const struct state *s) {
+    return s->modes == 3 && !s->wide_indices && !s->large[1] && !s->large[2];
+}
+
 INLINE void multiply(const struct state *s, int64_t first, int64_t count, int64_t n) {
-    const int is_usual = s->modes == 3 && !s->wide_indices && !s->large[1] && !s->large[2];
+    const int is_usual = has_usual_modes(s);
     if (s->long_runs) multiply_runs(s, first, count, n);
     else if (is_usual && s->large[0] && s->counts) multiply_three(s, first, count, n, 1, 1);
     else if (is_usual && s->large[0]) multiply_three(s, first, count, n, 1, 0);
@@ -488,6 +492,16 @@ static TARGET void likelihood(struct state *s, const void *details, int64_t firs
 }
 
 #if LANES >= NARROW
+APART void gather_narrowed(const struct state *s, int64_t first, int64_t count, mask components) {
+    if (has_usual_modes(s) && !s->long_runs && first + count + AHEAD + LANES <= s->starts[s->slices]) {
+        read_amounts(s, first, count, 1 / s->unit);
+        WITH_VECTORS(narrow_products(s, (const uint16_t *)s->indices + 3 * first, 0, count, components, n))
+    } else {
+        gather_rows(s, first, count);
+        narrow_products(s, NULL, 1, count, components, s->width / LANES);
+    }
+}
+
 /* As `refit_slice`, unless the row has too many components. */
 INLINE int refit_narrowed(struct state *s, int64_t slice, double *likelihood, int64_t n) {
     const int64_t first = s->starts[slice], count = s->starts[slice + 1] - first;
@@ -499,8 +513,7 @@ INLINE int refit_narrowed(struct state *s, int64_t slice, double *likelihood, in
     const int live = choose(whole, least, &components, n);
     if (!live || live > NARROW) return 0;
     EACH(v) own = picked(own, whole[v], components.lanes, v, 0);
-    gather_rows(s, first, count);
-    narrow_products(s, count, components.lanes, n);
+    gather_narrowed(s, first, count, components.lanes);
     const vector exposure = own;
     settle_row(s, slice, NARROWED, &exposure, &own, &before, 1);
     own = without_negligible(s, own, sum(own));

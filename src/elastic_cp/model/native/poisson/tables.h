@@ -12,7 +12,9 @@ enum { LEAST_DECODED = 512 };
 INLINE int64_t halved(int64_t n) { return (n + 1) / 2; }
 
 /* A `place` is a row's number times the bytes of a vector. */
-INLINE vector *row_in(const float *table, uint64_t place, int64_t n) { return (vector *)((char *)table + place * n); }
+INLINE vector *row_in(const float *table, uint64_t place, int64_t n) {
+    return row_at((const vector *)((const char *)table + place * n), 0, n);
+}
 
 /* The low half is not masked when the high one is read, so it takes part in rounding that. */
 INLINE void pack_row(const vector *row, vector *out, int64_t n) {
