@@ -9,7 +9,7 @@
 | Saving | 0.4 | 0.4 |
 | The export | 1.9 | 2.0 |
 
-All figures here are from a Xeon (Emerald Rapids) whose other cores were overloaded. Differences under 10% are noise unless the runs alternated. None is from 32 cores.
+All figures here are from a Xeon (Emerald Rapids) whose other cores were overloaded. Differences under 10% are noise unless the runs alternated. They are from four cores, unless the text says otherwise.
 
 ## The warm start's check
 
@@ -43,6 +43,17 @@ Inner steps matter as much. A card takes 3.7 from an even row, 2.8 from the sum 
 
 Commuters have long runs at one station, and gained little or nothing from the tables (20.0 to 18.9, and 13.0 to 13.6). Such blocks keep the old loop. Their last refit fell from 11.9 to 9.4 ns with AVX-512, and not with AVX2.
 
+**A second look at AVX2.** On 32 cores of an EPYC without AVX-512, the changes above had shortened training by only a tenth. So we forced that path on the Xeon, and alternated the builds 39 times.
+
+| Change | Time, as a part of the earlier one |
+|---|---|
+| The last refit narrows each product as it is made, and never stores it whole (kept) | 0.86 of that refit; 0.87 with AVX-512; 0.81 to 0.92 at ranks 16 and 64 |
+| Fewer instructions for addresses | 0.99 to 1.03 |
+| Prefetching into the first-level cache, in four ways | 0.95 to 1.06, so not kept |
+| Skipping a card's empty vectors | Not built, since a card uses 2.9 to 3.8 of its four |
+
+The EPYC's nodes also waited 0.9 s for the slowest. The blocks do not seem to be the cause: among 32 processes on the Xeon, 30 trained within 5% of their mean. Evening out the cores' speeds would mean handing slices over within a pass, which is not built.
+
 **Rounding may not hide a gain.** Rows are rounded only in counting passes, and only where the model gains at least 0.25 nats a count. Scores use the unrounded rows. In the search's trials bfloat16 saved 4% and changed a fragile fit, so they do without.
 
 | Input | Fit without and with these changes | 200 more passes gain: overall, worst 512th, quietest tenth |
@@ -59,7 +70,7 @@ A cache of its own would have to be filled, bounded, and reached by an erasure. 
 
 On two nodes with 64 million nonzeros each, training fell from 2.11 and 2.21 CPU seconds to 1.76 and 1.79, and from seven exchanges to five. Reading the rows took 0.09 s. The fit went from 0.405324 to 0.405331.
 
-At full size a warm start is now one whole pass and the last refit. We did not replace that pass by a sample, whose noise of 0.25% is more than the pass gains.
+With enough nonzeros for each shared row, a warm start is one whole pass and the last refit. We did not replace that pass by a sample, whose noise of 0.25% is more than the pass gains.
 
 ## The export
 
