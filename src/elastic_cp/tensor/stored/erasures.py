@@ -250,9 +250,11 @@ def _integer_sieves(labels: Sequence[str], salt: bytes) -> Array:
 
 
 def _hashes(labels: Labels, salt: bytes, *, is_loose: bool = False) -> list[bytes]:
-    person = b"loose" * is_loose
-    texts = (str(own).encode() for own in labels.to_list())
-    return [hashlib.blake2b(own, digest_size=16, key=salt, person=person).digest() for own in texts]
+    salted, found = hashlib.blake2b(digest_size=16, key=salt, person=b"loose" * is_loose), []
+    for text in labels.as_text().to_arrow().cast("large_binary").to_pylist():
+        (own := salted.copy()).update(text)
+        found.append(own.digest())
+    return found
 
 
 def _loosest(texts: Labels) -> Labels:
