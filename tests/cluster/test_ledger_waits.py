@@ -246,7 +246,7 @@ def test_a_distant_client_has_time_to_greet_the_leader_after_greeting_the_ledger
 
     def call(_, request):
         answers = {ReadKey: (encode(record), 2), Look: News(record, Progress(epoch=0, phase=""), ())}
-        return asyncio.sleep(1.25, answers[type(request)])
+        return asyncio.sleep(1.25, answers.get(type(request), LEADER))
 
     ledger, network = SimpleNamespace(read=read, peek=read), SimpleNamespace(call=call)
     clock, cluster = VirtualBridge(), Cluster.__new__(Cluster)

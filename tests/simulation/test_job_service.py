@@ -90,6 +90,18 @@ def test_a_crowd_is_committed_in_batches_and_leaves_the_ledger_alone_also_in_a_t
     play(story, small_jobs(4))
 
 
+def test_a_write_that_the_leader_cannot_make_shows_as_a_stall_and_ends(monkeypatch):
+    async def story(world):
+        job, told = await training(world, exchanges=200), []
+        own, began = Control(*world.ports(world.client), on_stall=lambda _: told.append(world.now)), world.now
+        monkeypatch.setattr(job_service.JobService, "_delete", lambda *_: asyncio.Future())
+        await own.delete(job)
+        assert told[0] - began < 5 and world.now - began < 15 and world.records[job].deleted
+        monkeypatch.undo()
+
+    play(story, World(0))
+
+
 def test_past_the_bound_a_fit_is_refused_at_once_and_an_urgent_one_is_not():
     async def story(world):
         began, outcomes = (

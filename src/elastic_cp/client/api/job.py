@@ -277,8 +277,7 @@ async def look_at(
 ) -> tuple[JobRecord, Status]:
     """As `sights.look`. Its deadline also covers a `lookup` that has only just ended."""
     spent_s = now() - lookup[0] if lookup and now() - lookup[1] < _POLL_S else 0.0
-    timeout_s = max(sights.SILENCE_S - spent_s, LEAST_TIMEOUT_S)
-    sight = await sights.look(control, job, known, timeout_s=timeout_s, patient=patient)
+    sight = await sights.look(control, job, known, spent_s=spent_s, patient=patient)
     return sight.record, await _status(control, sight)
 
 

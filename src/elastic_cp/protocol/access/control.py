@@ -65,6 +65,7 @@ ASSEMBLY_PATIENCE_S = 60.0
 ASK_TIMEOUT_S = 2.0
 ALL_NODES_S = 3.5
 UNLED_AFTER_S = 3.0
+OVERDUE_WRITE_S = 6
 NO_COORDINATOR = "no answer from the coordinator"
 FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
@@ -217,14 +218,20 @@ class Control:
             while await self.any_node_runs():
                 await asyncio.sleep(LATE_S)
 
+        async def until_overdue() -> None:
+            """A leader may be able to read the ledger, and not to write."""
+            await distance.sleep(UNLED_AFTER_S + LATE_S)
+            for _ in range(OVERDUE_WRITE_S):
+                if self.on_stall:
+                    self.on_stall(m.NO_LEDGER)
+                await asyncio.sleep(1.0)
+
         async def until_unled() -> None:
-            await first(until_none_vouches(), until_no_node_runs())
+            await first(until_none_vouches(), until_no_node_runs(), until_overdue())
 
         async def without_a_leader() -> Any:
             if not link.is_unled:
-                with contextlib.suppress(TimeoutError):
-                    async with link.timeout(LATE_S / 2):
-                        await failed.wait()
+                await link.until_late(failed, LATE_S / 2)
                 # A ledger that is away too is noticed from now on.
                 await both(until_unled(), self.ledger_registry.lease())
                 link.note_unled()

@@ -12,10 +12,19 @@ import random
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeVar
 
-from elastic_cp.errors import ElasticError
+from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.peers import Greet, ask
-from elastic_cp.protocol.core.ports import AskKernel, Entry, Ledger, LedgerUnavailable, Network, Request
+from elastic_cp.protocol.core.ports import (
+    AskKernel,
+    Entry,
+    Ledger,
+    LedgerUnavailable,
+    Network,
+    Refused,
+    Request,
+    Unreachable,
+)
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import LEASE_KEY, Registry, new_token
 from elastic_cp.protocol.core.tasks import first, now
@@ -75,18 +84,30 @@ class LeaderLink:
     def note_vouched(self) -> None:
         self._unled_until, self._doubted_since = -math.inf, math.inf
 
-    def timeout(self, seconds: float) -> contextlib.AbstractAsyncContextManager[None]:
-        """For work that needs the leader. Its wait for a core, and the client's distance, do not count."""
+    def timeout(self, seconds: float, spent_s: float = 0.0) -> contextlib.AbstractAsyncContextManager[None]:
+        """For work that needs the leader. Its wait for a core, and the client's distance, do not count.
 
-        def is_excused(_: float) -> bool:
-            leader = self.lease.leader if self.lease else None
-            return leader is not None and self._excuses.has_one(leader.address, leader.pid, now())
+        `spent_s` of the time have just gone by.
+        """
+        left_s = max(seconds - spent_s, min(seconds, LEAST_TIMEOUT_S))
 
         def allowance_s() -> float:
-            is_connected = now() - self._answered_at < CONNECTED_FOR_S
-            return distance.allowance_s(seconds, 0 if is_connected else TRIPS_TO_THE_LEADER)
+            if now() - self._answered_at < CONNECTED_FOR_S:
+                return distance.allowance_s(seconds, 0)
+            overdue_s = spent_s + left_s - seconds
+            return max(0.0, distance.allowance_s(seconds, TRIPS_TO_THE_LEADER) - overdue_s)
 
-        return fair_timeout(seconds, is_excused, allowance_s)
+        return fair_timeout(left_s, self._is_excused, allowance_s)
+
+    async def until_late(self, failed: asyncio.Event, seconds: float = LATE_S) -> None:
+        """Returns when a second way to the answer should be tried too."""
+        with contextlib.suppress(TimeoutError):
+            async with fair_timeout(seconds, self._is_excused, lambda: distance.allowance_s(seconds, 0)):
+                await failed.wait()
+
+    def _is_excused(self, _: float) -> bool:
+        leader = self.lease.leader if self.lease else None
+        return leader is not None and self._excuses.has_one(leader.address, leader.pid, now())
 
     async def connect(self) -> None:
         """One quiet attempt, beside whatever the caller does before its first request."""
@@ -135,19 +156,28 @@ class LeaderLink:
                 if self.lease == asked:
                     self._silence = self._revision, now() + SILENCE_KEPT_S
 
-    async def _try(self, lease: Lease, request: Request[T]) -> T | None:
-        if (answer := await ask(self._network, lease.leader.address, request, None)) is not None:
-            self._excuses.hear(lease.leader.address)
-            self._answered_at = now()
-            if not self.is_unled:
-                self._doubted_since = math.inf
+    async def _try(self, lease: Lease, request: Request[T], *, insists: bool = False) -> T | None:
+        try:
+            answer = await self._network.call(lease.leader.address, request)
+        except Unreachable:
+            return None
+        except Refused as refusal:
+            if refusal.code == "input":
+                raise InputError(str(refusal)) from None
+            if refusal.code == "internal" and insists:  # A repeat would meet it again.
+                raise ElasticError(str(refusal)) from None
+            return None
+        self._excuses.hear(lease.leader.address)
+        self._answered_at = now()
+        if not self.is_unled:
+            self._doubted_since = math.inf
         return answer
 
     async def _keep_trying(self, lease: Lease | None, request: Request[T], failed: asyncio.Event) -> T | None:
         if lease is None:
             await asyncio.Future()
         assert lease is not None
-        while (answer := await self._try(lease, request)) is None:
+        while (answer := await self._try(lease, request, insists=True)) is None:
             self._doubt()
             failed.set()
             await self._pause(REPEAT_S)
@@ -156,9 +186,7 @@ class LeaderLink:
     async def _until_replaced(self, held_s: float, failed: asyncio.Event) -> None:
         known = self.lease
         if known is not None and self._doubted_since == math.inf:
-            with contextlib.suppress(TimeoutError):
-                async with self.timeout(held_s + LATE_S):
-                    await failed.wait()
+            await self.until_late(failed, held_s + LATE_S)
         self._doubt()
 
         async def keep_looking(look: Callable[[], Awaitable[None]], every_s: float) -> None:
@@ -246,9 +274,8 @@ class LedgerThroughLeader:
             return Entry(value, revision) if revision else None
 
         async def from_the_ledger() -> Entry | None:
-            with contextlib.suppress(TimeoutError):
-                async with self._link.timeout(0.0 if self._link.is_silent else LATE_S):
-                    await failed.wait()
+            if not self._link.is_silent:
+                await self._link.until_late(failed)
             return await self._ledger.read(key)
 
         return await first(from_the_leader(), from_the_ledger())

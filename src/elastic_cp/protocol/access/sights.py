@@ -31,12 +31,12 @@ async def look(
     job: str,
     known: JobRecord | None = None,
     *,
-    timeout_s: float = SILENCE_S,
+    spent_s: float = 0.0,
     patient: bool = False,
 ) -> Sight:
     """With the `known` record, the leader holds its answer until there is news, or for a moment.
 
-    `patient` waits for silent nodes, to learn whether any is left.
+    `patient` waits for silent nodes, to learn whether any is left. `spent_s` count toward the stall.
     """
     link, unvouched = control.link, list[m.Progress | None]()
 
@@ -57,7 +57,7 @@ async def look(
             control.on_stall(m.NO_LEDGER if unvouched else NO_COORDINATOR)
 
     (sight,) = await _seen(
-        control, from_the_leader, from_the_ledger, known, timeout_s, patient=patient, on_stall=tell
+        control, from_the_leader, from_the_ledger, known, spent_s, patient=patient, on_stall=tell
     )
     if unvouched and sight.trouble:
         failure = unvouched[-1].failure if unvouched[-1] else None
@@ -84,7 +84,7 @@ async def listing(control: Control, *, unended: bool = False) -> list[Sight]:
     found: dict[str, Sight] = {}
     while True:
         is_whole, before = False, rest
-        seen = await _seen(control, from_the_leader, from_the_ledger, None, SILENCE_S)
+        seen = await _seen(control, from_the_leader, from_the_ledger, None, 0.0)
         if is_whole and rest is before:
             return seen
         found |= {each.record.id: each for each in seen}
@@ -97,7 +97,7 @@ async def _seen(
     from_the_leader: Callable[[asyncio.Event], Awaitable[list[Sight] | None]],
     from_the_ledger: Callable[[], Awaitable[list[JobRecord]]],
     known: JobRecord | None,
-    timeout_s: float,
+    spent_s: float,
     *,
     patient: bool = False,
     on_stall: Callable[[], None] | None = None,
@@ -113,10 +113,10 @@ async def _seen(
     async def look_from_outside() -> bool:
         """Returns whether the leader need not be waited for."""
         nonlocal records, trouble
-        if known or not link.is_unled:
-            with contextlib.suppress(TimeoutError):
-                async with link.timeout(NODES_CANNOT_TELL_S if known else LATE_S):
-                    await (is_overdue if known else failed).wait()
+        if known:
+            await link.until_late(is_overdue, NODES_CANNOT_TELL_S)
+        elif not link.is_unled:
+            await link.until_late(failed, max(0.0, LATE_S - spent_s))
         records = await from_the_ledger()
         is_read.set()
         if all(each.ended for each in records):
@@ -143,7 +143,7 @@ async def _seen(
     outside, asking = asyncio.ensure_future(look_from_outside()), asyncio.ensure_future(keep_asking())
     try:
         with contextlib.suppress(TimeoutError):
-            async with link.timeout(LEAST_TIMEOUT_S if link.is_unled and not known else timeout_s):
+            async with link.timeout(LEAST_TIMEOUT_S if link.is_unled and not known else SILENCE_S, spent_s):
                 await unless_it_answers(until_certain(), is_overdue.wait())
         if not asking.done():
             if records is None or not all(each.ended for each in records):

@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import bounds, label_files
 from elastic_cp.protocol.core.mirror import BATCH_BYTES, MIRRORED
 from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.core.records import JobRecord
@@ -49,7 +50,8 @@ class JobService:
         """`candidates` gives a few nodes that would know the next leader."""
         self._registry, self._catalog = registry, catalog
         self._progress, self._candidates, self._until_awake = progress, candidates, until_awake
-        self._submitted: deque[tuple[JobRecord, asyncio.Future[JobRecord]]] = deque()
+        self._submitted: deque[tuple[JobRecord, int, asyncio.Future[JobRecord]]] = deque()
+        """Each with its size in the ledger."""
         self._admitted: set[str] = set()
         """Jobs that count toward the bound, and may not be in the catalog yet."""
         self._creating = asyncio.Lock()
@@ -76,7 +78,11 @@ class JobService:
                 return await _in_time(self._delete(request), WRITE_S)
 
     async def _submit(self, record: JobRecord) -> m.Admission:
-        catalog, job = self._catalog, record.id
+        catalog, job, size = self._catalog, record.id, len(encode(record))
+        if (
+            size > bounds.VALUE_BYTES // 2 or label_files.bare_job(record) != record
+        ):  # It would fail its batch.
+            raise InputError("the job's record is too large for the ledger, or has labels")
         if not catalog.is_whole:
             await catalog.changed.until(lambda: catalog.is_whole)
         is_urgent = record.party.priority or record.change is not None
@@ -88,7 +94,7 @@ class JobService:
             if job not in catalog.records and job not in self._admitted:
                 return m.Admission("full", min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S))
         created: asyncio.Future[JobRecord] = asyncio.get_running_loop().create_future()
-        self._submitted.append((record, created))
+        self._submitted.append((record, size, created))
         self._admitted.add(job)
         try:
             async with self._creating:
@@ -101,11 +107,11 @@ class JobService:
 
     async def _create_some(self) -> None:
         """Commits the oldest submissions together. If this is cancelled, the next caller takes them."""
-        while self._submitted[0][1].done():
+        while self._submitted[0][2].done():
             self._submitted.popleft()
         batch, size = list[tuple[JobRecord, asyncio.Future[JobRecord]]](), 0
-        for record, created in self._submitted:
-            size += len(encode(record))
+        for record, own_size, created in self._submitted:
+            size += own_size
             if len(batch) == JOBS_AT_ONCE or (batch and size > BATCH_BYTES):
                 break
             batch += [(record, created)] * (not created.done())
