@@ -23,7 +23,7 @@ from tests.cluster.waiting import eventually
 def test_hosts_that_lose_power_just_after_a_replacement_do_not_wait_for_the_old_host(tmp_path):
     def has_stored_it(host):
         key = b"/" + machines.config.replacements_key().encode()
-        return any(each == key for each, _ in readable_writes(host.data_dir / "etcd").values())
+        return any(each == key for _, each in readable_writes(host.data_dir / "etcd"))
 
     *staying, old, new = machines = Machines(tmp_path, 4, nodes=0)
     own_files(machines)

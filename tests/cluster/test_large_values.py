@@ -144,6 +144,7 @@ def test_the_roster_and_files_with_their_own_time_on_each_machine_fit(config, si
     record, inputs = JobRecord(id="files", submitted_at=0.0, spec=None), Inputs(tuple(sources), SCHEMA)
 
     async def work(ledger):
+        await Registry(ledger, 120).create_job(record)
         await Registry(ledger, 120).fix_inputs(record, inputs)
         assert await Registry(ledger, 120).inputs(record) == inputs
         before = await Registry(ledger, 120).roster()

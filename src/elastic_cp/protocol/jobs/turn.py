@@ -131,6 +131,8 @@ class Turn:
             change = functools.partial(replace, workers=workers, machines=machines)
             if writer.deferral.lasts or not writer.record.epoch:
                 await writer.defer(change)
+            elif writer.record.workers:  # It has had its turn. After a failure all such writes are one batch.
+                await writer.write(change)
             else:
                 async with allocation.in_turn:
                     await writer.write(change)
