@@ -7,9 +7,12 @@ import sys
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp import ElasticError, InputError, Stalled, assign
+from elastic_cp.client.api import description
 from elastic_cp.client.api import job as job_module
+from elastic_cp.protocol.access.file_download import ExportStalled
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.storage.messages import Get
 from tests.cli.running import TAP_MODES, taps
@@ -142,3 +145,38 @@ assert len(result.matrix("a")) == 2 and cluster.jobs()
 
 def test_a_forked_child_leaves_its_parents_fit_and_cluster_alone(cluster):
     subprocess.run([sys.executable, "-c", FORK, cluster.config.path], check=True)
+
+
+def but_for_times(folder):
+    files = {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*.parquet")}
+    return files, json.loads((folder / "result.json").read_text()) | {"seconds": None}
+
+
+@pytest.mark.parametrize("omit", [(), ("station",)])
+@pytest.mark.parametrize("fails_at_first", [False, True])
+def test_what_is_prepared_beside_a_fit_is_what_a_later_export_writes(
+    cluster, cold, tmp_path, monkeypatch, omit, fails_at_first
+):
+    job = cluster.submit(taps(1), warm_start=cold[1])
+    job.wait()
+    look_at, described, calls = job_module.look_at, description._described, []
+
+    async def still_running(control, id, *_, **__):
+        record, status = await look_at(control, id)
+        if not calls:
+            return replace(record, state="running"), replace(status, state="running", ended=False)
+        return record, status
+
+    async def counted(*given):
+        calls.append(job.has_succeeded)
+        if fails_at_first and len(calls) == 1:
+            raise ExportStalled("no copy can be reached")
+        return await described(*given)
+
+    with monkeypatch.context() as patched:
+        patched.setattr(job_module, "look_at", still_running)
+        patched.setattr(description, "_described", counted)
+        job.finish(tmp_path / "early", omit=omit)
+    assert calls == [False] + [True] * fails_at_first
+    job.export(tmp_path / "late", omit=omit)
+    assert but_for_times(tmp_path / "early") == but_for_times(tmp_path / "late")

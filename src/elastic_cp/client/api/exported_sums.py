@@ -3,13 +3,12 @@
 import asyncio
 import math
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 
 from elastic_cp.client.results import kept_sums
 from elastic_cp.client.results.layout import EARLIER, OWN
-from elastic_cp.client.results.sum_files import write_sums
+from elastic_cp.client.results.sum_files import sum_files
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
@@ -60,7 +59,7 @@ def _are_left_out(options: InputOptions, mode: str, labels: Labels) -> Array:
     return np.asarray(np.any([np.zeros(len(labels), bool), *found], axis=0))
 
 
-def keep_sums(folder: Path, sums: dict[str, Sums], whole: Summary, summary: Summary) -> None:
-    """`summary` is the exported one, which may lack modes and dates."""
-    for whose, own in kept_sums.shared(sums, whole, summary).items():
-        write_sums(folder, whose, own)
+def files_of_sums(sums: dict[str, Sums], whole: Summary, summary: Summary) -> dict[str, bytes]:
+    """By their paths within the result. `summary` is the exported one, which may lack modes and dates."""
+    kept = kept_sums.shared(sums, whole, summary)
+    return {path: data for whose, own in kept.items() for path, data in sum_files(whose, own).items()}

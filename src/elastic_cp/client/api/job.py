@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge, Errands
+from elastic_cp.client.api.description import Describer
 from elastic_cp.client.api.export_folder import events_of, export_into, history_of
 from elastic_cp.client.api.job_filters import FilterLabels, shown_filters
 from elastic_cp.client.api.result import Result, just_written
@@ -86,11 +87,18 @@ class Job:
         Raises InputError or JobFailed if it ends otherwise, and Stalled after `stall_timeout` seconds of one
         stall. `on_status` is called several times a second.
         """
+        return self._wait(stall_timeout, on_status)
+
+    def _wait(
+        self, stall_timeout: float, on_status: OnStatus | None, describer: Describer | None = None
+    ) -> Status:
         patience = Patience(stall_timeout)
         with self._bridge.meanwhile(patience.count()):
-            return self._wait(patience, on_status)
+            return self._until_ended(patience, on_status, describer)
 
-    def _wait(self, patience: Patience, on_status: OnStatus | None) -> Status:
+    def _until_ended(
+        self, patience: Patience, on_status: OnStatus | None, describer: Describer | None
+    ) -> Status:
         record: JobRecord | None = None
         last: Status | None = None
 
@@ -110,7 +118,8 @@ class Job:
 
         while True:
             try:
-                record, last = self._look(record, meanwhile, patient=bool(last and last.state == "stalled"))
+                is_stalled = bool(last and last.state == "stalled")
+                record, last = self._look(record, meanwhile, describer, patient=is_stalled)
             except LedgerUnavailable as error:
                 if patience.has_run_out:
                     raise Stalled(
@@ -128,7 +137,12 @@ class Job:
                     return _outcome(last)
 
     def _look(
-        self, known: JobRecord | None, meanwhile: Callable[[bool], None], *, patient: bool
+        self,
+        known: JobRecord | None,
+        meanwhile: Callable[[bool], None],
+        describer: Describer | None,
+        *,
+        patient: bool,
     ) -> tuple[JobRecord, Status]:
         """`meanwhile` is called while it lasts, with whether its silence has become a stall."""
         errands, is_told, is_silent = Errands(), threading.Event(), False
@@ -156,7 +170,10 @@ class Job:
 
         async def look() -> tuple[JobRecord, Status]:
             looking = look_at(self._control, self.id, known, patient=patient)
-            return await first(looking, notice_silence(), keep_telling())
+            record, status = await first(looking, notice_silence(), keep_telling())
+            if describer and not record.ended:
+                describer.begin(record)
+            return record, status
 
         return self._run(look(), errands)
 
@@ -170,15 +187,15 @@ class Job:
         began: float | None = None,
         on_status: OnStatus | None = None,
     ) -> Result:
-        """`wait`, then `export`. On a large cluster this is sooner, since it connects while it waits."""
+        """`wait`, then `export`. This is sooner, since it prepares the export while it waits."""
         with objects.patience(stall_timeout):
             check_destination(out, overwrite)
-        with self._bridge.meanwhile(keep_connected(self._control)):
-            self.wait(stall_timeout=stall_timeout, on_status=on_status)
-        self.has_succeeded = True
-        return self.export(
-            out, omit=omit, overwrite=overwrite, stall_timeout=stall_timeout, began=began, on_status=on_status
-        )
+        describer = Describer(self._control, several(omit), stall_timeout)
+        with self._bridge.meanwhile(describer.until_cancelled()):
+            with self._bridge.meanwhile(keep_connected(self._control)):
+                self._wait(stall_timeout, on_status, describer)
+            self.has_succeeded = True
+            return self._export(out, None, describer, overwrite, stall_timeout, began, on_status)
 
     def export(
         self,
@@ -196,7 +213,19 @@ class Job:
         With `began`, a reading of `time.monotonic`, the result's total time counts from then. `on_status`
         is called as each shard is written.
         """
-        omit = several(omit)
+        describer = Describer(self._control, several(omit), stall_timeout)
+        return self._export(out, version, describer, overwrite, stall_timeout, began, on_status)
+
+    def _export(
+        self,
+        out: Location,
+        version: int | None,
+        describer: Describer,
+        overwrite: bool,
+        stall_timeout: float,
+        began: float | None,
+        on_status: OnStatus | None,
+    ) -> Result:
         status, errands, patience = None, Errands(), Patience(stall_timeout)
         if on_status:
             look = patience.with_ledger(partial(look_at, self._control, self.id))
@@ -211,7 +240,7 @@ class Job:
                 places = staging, for_nodes(out, staging)
                 self._run(
                     export_into(
-                        self._control, self.id, version, omit, places, stall_timeout, began, progress
+                        self._control, self.id, version, describer, places, stall_timeout, began, progress
                     ),
                     errands,
                 )

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from elastic_cp.client.api.description import Describer
 from elastic_cp.client.api.export_folder import export_into
 from elastic_cp.client.api.job import Job
 from elastic_cp.client.api.label_facts import dictionary_of
@@ -46,10 +47,18 @@ def loaded(job: Job, omit: Collection[str], stall_timeout: float, on_status: OnS
     job.cancel()
     held = HeldFolder()
     (folder := held.folder / shard_renderer.RESULT).mkdir()
-    places = held.folder, ""
+    places, describer = (held.folder, ""), Describer(job._control, omit, stall_timeout)
     job._run(
         export_into(
-            job._control, job.id, None, omit, places, stall_timeout, None, lambda *_: None, _export_margins
+            job._control,
+            job.id,
+            None,
+            describer,
+            places,
+            stall_timeout,
+            None,
+            lambda *_: None,
+            _export_margins,
         )
     )
     (result := Result(folder)).hold(held)
@@ -63,6 +72,7 @@ async def _export_margins(
 
     async def export() -> Exported:
         record = await patience.with_ledger(partial(control.job, job))
+        destination.begin(record)
         record = await with_quotes(control, await with_lists(control, record, patience))
         layout = record.layout
         assert layout

@@ -11,7 +11,6 @@ from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import previous_file
 from elastic_cp.client.results.label_tables import LabelTables
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.client.results.synced import write_synced
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.tensor import factor_files
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -52,10 +51,10 @@ def _rare(earlier: EarlierRows, were_common: bytes, shown: Collection[str]) -> d
     }
 
 
-def keep_previous(record: JobRecord, modes: Mapping[str, EarlierRows], folder: Path) -> None:
-    """Writes the rows that the job started from, but for the labels that it has left out."""
+def previous_files(record: JobRecord, modes: Mapping[str, EarlierRows]) -> dict[str, bytes]:
+    """The rows that the job started from, but for the labels that it has left out, by their files' paths."""
     assert record.spec
-    options = record.spec.options
+    options, files = record.spec.options, {}
     for mode, earlier in modes.items():
         labels, kept = earlier.labels, np.arange(len(earlier.labels))
         for listed in (listed for name, listed in options.leave_out if name == mode):
@@ -63,6 +62,6 @@ def keep_previous(record: JobRecord, modes: Mapping[str, EarlierRows], folder: P
             labels, kept = labels.take(np.flatnonzero(~found)), kept[~found]
         rank, label_type = earlier.rows.shape[1], "int64" if labels.text is None else "string"
         if len(labels):
-            (path := previous_file(folder, mode)).parent.mkdir(exist_ok=True)
-            scales, order = np.ones(rank), tuple(range(rank))
-            write_synced(path, factor_files.render(labels, label_type, earlier.rows[kept], scales, order))
+            path, order = previous_file(Path(), mode).as_posix(), tuple(range(rank))
+            files[path] = factor_files.render(labels, label_type, earlier.rows[kept], np.ones(rank), order)
+    return files

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.labelling.labels import Labels
 
 WHOLE = 100
 """Of tables that have hundredths."""
@@ -21,6 +22,13 @@ LabelTables = dict[str, bytes]
 def texts_of(labels: pa.Array) -> list[str]:
     """As the nodes have them, to whom truths are 0 and 1."""
     return [str(int(label) if isinstance(label, bool) else label) for label in labels.to_pylist()]
+
+
+def as_texts(labels: pa.Array) -> Labels:
+    """The same texts, without a Python object for each."""
+    if pa.types.is_string(labels.type) or pa.types.is_integer(labels.type):
+        return Labels.from_arrow(labels.cast(pa.large_string()))
+    return Labels.from_strings(texts_of(labels))
 
 
 def packed(tables: Mapping[str, Mapping[str, int]]) -> LabelTables:

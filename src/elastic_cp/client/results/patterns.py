@@ -62,7 +62,7 @@ def _patterns(
         if time:
             times *= _by_hour(*found, time) if time in _HOURS_SPANNED or HOUR in labels else 1.0
         else:
-            places = labels[mode].positions_in(Labels.from_strings(label_tables.texts_of(found[0])))
+            places = labels[mode].positions_in(label_tables.as_texts(found[0]))
             rows[mode] = np.vstack([found[1], np.zeros(result.rank)])[places]
     times /= times.sum(axis=0).clip(1e-300)
     return Patterns(weights / weights.sum(), times.reshape(DAYS_A_WEEK, HOURS_A_DAY, -1), rows)

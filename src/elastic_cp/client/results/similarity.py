@@ -8,7 +8,6 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.patterns import earlier_rows
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labelling.labels import Labels
 
 
 def cosines(labels: pa.Array, rows: Array, other_labels: pa.Array, other_rows: Array) -> Array:
@@ -21,7 +20,7 @@ def cosines(labels: pa.Array, rows: Array, other_labels: pa.Array, other_rows: A
 
 def places_among(labels: pa.Array, others: pa.Array) -> Array:
     """By their texts, since the nodes keep some types as others. An absent label has -1."""
-    own, theirs = (Labels.from_strings(label_tables.texts_of(each)) for each in (labels, others))
+    own, theirs = (label_tables.as_texts(each) for each in (labels, others))
     return own.positions_in(theirs)
 
 

@@ -1,5 +1,6 @@
 """A result's folder `sums`: one Parquet file for each table, with a row for each cell that is not empty."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -10,7 +11,7 @@ import pyarrow.parquet as pq
 
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.layout import PARTS, SUMS
-from elastic_cp.client.results.synced import written
+from elastic_cp.client.results.synced import write_files
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.factor_files import LABEL
@@ -32,10 +33,14 @@ class _Facts(msgspec.Struct):
 
 
 def write_sums(result: Path, whose: str, sums: Sums) -> None:
-    """The labels of its modes must be texts."""
+    write_files(result, sum_files(whose, sums))
+
+
+def sum_files(whose: str, sums: Sums) -> dict[str, bytes]:
+    """By their paths within a result. The labels of its modes must be texts."""
+    files: dict[str, bytes] = {}
     if not sums.labels:
-        return
-    (folder := result / SUMS / whose).mkdir(parents=True, exist_ok=True)
+        return files
     days = sums.labels[DAY].values.tolist() if DAY in sums.labels else []
     for number, table in enumerate(sums.tables):
         own_facts = _Facts(
@@ -45,8 +50,8 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
         unknown = np.zeros(table.values.shape, bool) if table.unknown is None else table.unknown
         is_listed = (table.values != 0) | unknown
         columns = {}
-        for axis, rows in zip(table.axes, np.indices(is_listed.shape, np.int32, sparse=True), strict=True):
-            labels, codes = sums.labels[axis], as_arrow(np.broadcast_to(rows, is_listed.shape)[is_listed])
+        for axis, places in zip(table.axes, np.indices(is_listed.shape, np.int32, sparse=True), strict=True):
+            labels, codes = sums.labels[axis], as_arrow(np.broadcast_to(places, is_listed.shape)[is_listed])
             if axis in (DAY, HOUR):
                 own = as_arrow(labels.values.astype(np.int32)).take(codes)
                 columns[axis] = own.view(pa.date32()) if axis == DAY else own
@@ -60,23 +65,29 @@ def write_sums(result: Path, whose: str, sums: Sums) -> None:
         columns = {LABEL: first} | columns
         columns[SUM] = as_arrow(values if values.dtype.kind == "f" else values.astype(np.int64))
         columns[UNKNOWN] = as_arrow(unknown[is_listed])
-        with written(folder / f"part-{number:06d}.parquet") as file:
-            pq.write_table(
-                pa.table(columns, metadata=facts),
-                file,
-                len(values) or None,
-                compression="zstd",
-                write_statistics=False,
-            )
+        sink, rows = pa.BufferOutputStream(), pa.table(columns, metadata=facts)
+        pq.write_table(rows, sink, len(values) or None, compression="zstd", write_statistics=False)
+        files[f"{SUMS}/{whose}/part-{number:06d}.parquet"] = bytes(sink.getvalue())
+    return files
 
 
 def read_sums(result: Path, whose: str) -> Sums | None:
-    if not (paths := sorted((result / SUMS / whose).glob(PARTS))):
+    return _sums_in(result, {path: path for path in sorted((result / SUMS / whose).glob(PARTS))})
+
+
+def unwritten_sums(files: Mapping[str, bytes], whose: str) -> Sums | None:
+    """What `read_sums` will find once these files are written."""
+    own = (name for name in sorted(files) if name.startswith(f"{SUMS}/{whose}/"))
+    return _sums_in(Path(), {Path(name): pa.BufferReader(files[name]) for name in own})
+
+
+def _sums_in(result: Path, sources: Mapping[Path, Path | pa.BufferReader]) -> Sums | None:
+    if not sources:
         return None
     parts = []
-    for path in paths:
+    for path, source in sources.items():
         with damage_named(path):
-            table = pq.ParquetFile(path).read()
+            table = pq.ParquetFile(source).read()
         try:
             facts = msgspec.json.decode((table.schema.metadata or {})[_FACTS], type=_Facts)
             parts.append(_dense(table, facts))

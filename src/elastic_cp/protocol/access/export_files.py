@@ -67,6 +67,8 @@ class Destination:
     """Runs once the short modes are written, while the long one's rows still arrive."""
     written: Callable[[str], None] = lambda path: None
     """Is told each file that a node wrote itself."""
+    begin: Callable[[JobRecord], None] = lambda record: None
+    """Is shown the job's record, with the version's layout, before anything is fetched."""
 
 
 async def export(
@@ -103,6 +105,7 @@ async def _export(
     manifest, layout = kept_version(record, version), record.layout
     assert layout is not None
     outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
+    destination.begin(record)
 
     async def render() -> Exported:
         async def describe() -> None:
