@@ -1,7 +1,8 @@
 """What a node's workers have done since their last exchanges. It outlives an epoch, and a period runs on."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -9,7 +10,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.control.tally import Tallier, Tally
 from elastic_cp.model.exchange import Counts, Plan, Proposal, Report
 from elastic_cp.model.training.replica import Replica
-from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.core.tasks import Scope, Signal
 from elastic_cp.protocol.epochs.messages import Exchange
 
 
@@ -49,6 +50,21 @@ class Period:
 @dataclass
 class Periods:
     by_block: dict[int, Period] = field(default_factory=dict)
+    _joining: int = 0
+    _joined: Signal = field(default_factory=Signal)
+
+    @contextlib.contextmanager
+    def giving_way(self, is_joining: bool) -> Iterator[None]:
+        """Around a late block's first work. The fit gains more from it than from the node's other periods."""
+        self._joining += is_joining
+        try:
+            yield
+        finally:
+            self._joining -= is_joining
+            self._joined.notify()
+
+    async def until_none_joins(self) -> None:
+        await self._joined.until(lambda: not self._joining)
 
     def keep_only(self, wanted: Callable[[Period], bool]) -> None:
         for block in [block for block, period in self.by_block.items() if not wanted(period)]:

@@ -59,7 +59,8 @@ class Working:
             worker.is_hurried |= (block, link.sequence + 1) in self._hurried
             factors = await link.first_rows()
         else:
-            worker, factors = await self._new_worker(link)
+            with session.periods.giving_way(request.is_late):
+                worker, factors = await self._new_worker(link)
         if request.refit and worker.refitting:
             mode = request.problem.slice_mode
             factors[mode] = (await worker.scope.outcome(worker.refitting))[mode]
@@ -96,9 +97,10 @@ class Working:
 
     def _begin_period(self, link: Link, worker: Worker, plan: Plan | None, factors: list[Array]) -> None:
         block, periods = link.work.block, self._session.periods.by_block
+        is_joining = link.work.is_late and link.sequence == link.work.sequence
         worker.plan, worker.is_hurried = plan, (block, link.sequence + 1) in self._hurried
         worker.training = (
-            worker.scope.spawn(self._train(link.work, worker, plan, factors, worker.refitting))
+            worker.scope.spawn(self._train(link.work, worker, plan, factors, worker.refitting, is_joining))
             if plan
             else None
         )
@@ -116,6 +118,7 @@ class Working:
         plan: Plan,
         factors: list[Array],
         refitting: "asyncio.Task[list[Array]] | None",
+        is_joining: bool,
     ) -> Outcome:
         def stopped() -> bool:
             return worker.scope.closed or worker.is_hurried
@@ -126,14 +129,17 @@ class Working:
                 flushed(own.rows)
             return proposals, report
 
-        factors = await refitting if refitting else factors
         proposals: list[Proposal | None] = [None] * len(factors)
-        report = Report()
-        if plan.passes:
-            with span("train", block=work.block):
-                period = await self._session.threads.compute(run)
-            if plan.brief or not worker.is_hurried:
-                proposals, report = period
+        report, periods = Report(), self._session.periods
+        with periods.giving_way(is_joining):
+            factors = await refitting if refitting else factors
+            if plan.passes:
+                if not is_joining:
+                    await periods.until_none_joins()
+                with span("train", block=work.block):
+                    period = await self._session.threads.compute(run)
+                if plan.brief or not worker.is_hurried:
+                    proposals, report = period
         return Outcome(proposals, report, worker.tallier({work.block: report}))
 
     async def hurry(self, request: m.Hurry) -> None:
