@@ -121,3 +121,13 @@ async def test_a_time_limit_does_not_cut_the_final_save_short(world):
     assert await seconds_to_its_limit(world, job, began) > 12
     assert world.records[job].version > version
     world.wires.delays.clear()
+
+
+@scenario()
+async def test_a_job_that_recovers_does_not_wait_for_the_writes_of_other_jobs_turns(world):
+    job = await training(world)
+    turns = world.leader.node._election.leader._cluster.allocation.in_turn
+    turns._locked = True
+    followers(world)[0].kill()
+    await finished(world, job)
+    turns._locked = False

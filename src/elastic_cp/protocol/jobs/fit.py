@@ -116,6 +116,8 @@ class Fit:
             stored = copies.stored_on(view)
             if all(block in stored or self._is_in_memory(block) for block in late.blocks):
                 view.go_on("running")
+            elif not layout.grid.in_hash_order:  # Every node is busy reading the files again.
+                await view.changed.until(lambda: self._has_brought_back)
             await view.changed.until(lambda: view.state != "stalled" or self._has_brought_back)
             self._goes_on = True
             self._changed.notify()

@@ -75,6 +75,11 @@ async def places(view: View, layout: Layout, *, will_reassign: bool = True) -> l
     on_disk = ranges.holders(view, files, grid.blocks) if files else stored
     if will_reassign:  # Then a block that cannot be fetched stays where it is.
         on_disk = {block: nodes for block, nodes in on_disk.items() if block in stored or block not in held}
+    elif view.state == "stalled" and grid.blocks >= 2 * len(view.workers):  # No survivor moves.
+        working = {
+            b for opened in view.opened.values() for b, period in opened.periods.items() if period.goes_on
+        }
+        on_disk = {block: nodes for block, nodes in on_disk.items() if block not in working}
     view.blocks = placement.place_blocks(grid.blocks, view.workers, held, on_disk)
     if will_reassign:
         built = {block for block, node in enumerate(view.blocks) if node in held.get(block, ())}
