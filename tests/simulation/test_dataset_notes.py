@@ -70,7 +70,7 @@ def test_an_add_compares_touched_files_though_a_machine_cannot_read_them(plant, 
         monkeypatch.setattr(identity, "_is_touched", lambda *_: True)
         faulty = []
 
-        @plant(Reader, "_stored_bytes")
+        @plant(Reader, "_stored")
         def fail_on_one_machine(read, reader, source, on_step):
             faulty.append(machine := reader._host.me.machine)
             if machine == faulty[0]:

@@ -316,8 +316,11 @@ async def test_two_lost_messages_do_not_hide_which_machine_is_cut_off(world):
 
     def lose(flight):
         if to_lose and (flight.kind, flight.caller.place, flight.callee) == (to_lose[0], world.leader, sound):
-            if to_lose.pop(0) == "Shuffle":
+            if not mends:
                 mends.append(world.wires.cut([victim], [world.leader, sound], urgent_pass=True))
+            if flight.kind == "Shuffle" and flight.request.reads_ahead:  # That one would not wait.
+                return None
+            to_lose.pop(0)
             world.scheduler.after(flight.caller.silence_s, world.wires._fail, flight, "lost")
             return 1000.0
         return None

@@ -51,7 +51,8 @@ async def test_a_node_whose_firewall_refuses_for_every_peer_takes_the_lease_once
 
 @scenario(machines=24)
 async def test_a_job_that_holds_up_no_other_does_not_rest(world):
-    job = await users.submit(world, exchanges=2, period_ms=3000, grid=(4, 1, 1))
+    """Its first period outlasts all the failures, so no epoch takes a step."""
+    job = await users.submit(world, exchanges=2, period_ms=30_000, grid=(4, 1, 1))
     await world.when(request("Work"))
     for victim in followers(world)[: coordinator.MOST_FRUITLESS_EPOCHS + 3]:
         await asyncio.sleep(1)

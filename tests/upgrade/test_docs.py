@@ -8,8 +8,17 @@ from tests.cli.test_docs import WEEK_2_COMPARED, blocks, desk, follow, follow_th
 from tests.upgrade import interface
 from tests.upgrade.release import COMMITS, from_history
 
-WITHDRAWN = {"Result.first_factor"}
+WITHDRAWN = {
+    *("Result.first_factor", "save_part", "save_keys", "verify_parts", "Verification.unchecked"),
+    *(
+        f"elastic-cp verify {without}--{option}"
+        for option in ("save-part", "from-parts", "save-keys", "keys")
+        for without in ("", "without ")
+    ),
+}
 """Each has its upgrade step in the changelog."""
+UNDOCUMENTED = {"Cluster.margin", "Cluster.read_dataset"}
+"""Other modules' helpers, whose names lacked the underscore. No release's manual has them."""
 
 
 def editions(page, language, folder):
@@ -35,7 +44,7 @@ def its(request, desk):  # noqa: F811
 def test_every_command_option_and_python_name_is_still_there(release):
     released = release.python(Path(interface.__file__).read_text()).splitlines()
     gone = {name.partition("(")[0] for name in set(released) - set(interface.names())}
-    assert len(released) > 400 and gone <= WITHDRAWN
+    assert len(released) > 400 and not gone - WITHDRAWN - UNDOCUMENTED
 
 
 def test_its_tutorial(its, desk):  # noqa: F811
