@@ -7,11 +7,14 @@ at once on a connection of heartbeats.
 
 import functools
 import math
+import zlib
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from typing import Any
 
-from elastic_cp.protocol.core import codec
+import msgspec
+
+from elastic_cp.protocol.core import codec, registry
 from elastic_cp.protocol.core.budget import Backlog, Budget, is_bulk, is_prompt
 from elastic_cp.protocol.core.starvation import LOOK_EVERY_S, Standstill, Verdict
 from tests.simulation import inputs
@@ -20,6 +23,8 @@ FIRST_REPEAT_S = 0.2
 STEADY_REPEATS, THIN_PACKETS = 6, 4
 """As under `sockets.repeat_steadily`: so many keep the first wait, while fewer packets are on their way."""
 FOLDER_CHARACTERS = 34
+LEDGER_VALUE = registry.encode(None)[:3]
+"""How each begins. It is compressed, so its size would depend on the folder's letters too."""
 
 
 def _size_anywhere(body):
@@ -28,11 +33,14 @@ def _size_anywhere(body):
     def renamed(item):
         if isinstance(item, str):
             return item.replace(inputs.top(), "x" * FOLDER_CHARACTERS)
+        if isinstance(item, bytes) and item.startswith(LEDGER_VALUE):  # As the leader passes it on.
+            return renamed(msgspec.msgpack.decode(zlib.decompress(item[1:])))
         if isinstance(item, dict):
             return dict(map(renamed, item.items()))
         return tuple(map(renamed, item)) if isinstance(item, list | tuple) else item
 
-    return len(codec.dumps(renamed(codec.loads(body, Any))) if inputs.top().encode() in body else body)
+    may_name_it = inputs.top().encode() in body or LEDGER_VALUE in body
+    return len(codec.dumps(renamed(codec.loads(body, Any))) if may_name_it else body)
 
 
 class Links:
