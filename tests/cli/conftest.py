@@ -1,18 +1,14 @@
 import pyarrow.csv
 import pytest
 
-from elastic_cp import Cluster
-from elastic_cp.cluster import local
 from tests.cli.running import taps
-from tests.cluster import spread_node
+from tests.cli.spread_cluster import spread_cluster
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    local.up(folder := tmp_path_factory.mktemp("cluster"), 3, entry=spread_node.ENTRY)
-    with Cluster.up(folder, 3) as running:
+    with spread_cluster(tmp_path_factory.mktemp("cluster"), 3) as running:
         yield running
-        running.down()
 
 
 @pytest.fixture(scope="module")

@@ -4,17 +4,17 @@ import shutil
 
 import pytest
 
-from elastic_cp import Cluster, InputError, fit
+from elastic_cp import InputError, fit
 from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, timed, told, voided, write
+from tests.cli.spread_cluster import spread_cluster
 
 MINUTES, DAY_FIRST, MONTH_FIRST = "%Y-%m-%d %H:%M", "%d/%m/%Y %H:%M:%S", "%m/%d/%Y %H:%M:%S"
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with Cluster.up(tmp_path_factory.mktemp("cluster"), 5) as running:
+    with spread_cluster(tmp_path_factory.mktemp("cluster"), 5) as running:
         yield running
-        running.down()
 
 
 @pytest.fixture

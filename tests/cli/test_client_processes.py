@@ -10,6 +10,7 @@ import pytest
 from elastic_cp import Result, verify
 from elastic_cp.cluster import local
 from tests.cli.running import COMMAND, MODES, TAP_MODES
+from tests.cluster import spread_node
 from tests.cluster.waiting import eventually
 
 KILLED_EXPORT = """
@@ -99,7 +100,7 @@ def test_a_killed_command_leaves_neither_its_cluster_nor_its_input(command, taps
 
 
 def test_a_client_with_few_open_files_exports_from_more_nodes_than_that(taps_csv, tmp_path):
-    with local.temporary(48, tmp_path) as folder:
+    with local.temporary(48, tmp_path, entry=spread_node.ENTRY) as folder:
         arguments = ["fit", taps_csv, *MODES, "--rank", 2, "--cluster", folder, "--out", tmp_path / "out"]
         subprocess.run(
             ["sh", "-c", 'ulimit -n 64; exec "$@"', "sh", *COMMAND, *map(str, arguments)], check=True

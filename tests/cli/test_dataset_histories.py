@@ -14,7 +14,7 @@ import duckdb
 import pyarrow as pa
 import pytest
 
-from elastic_cp import Cluster, InputError, fit, verify
+from elastic_cp import InputError, fit, verify
 from tests.cli.dataset_support import (
     FITTED,
     KEY,
@@ -27,6 +27,7 @@ from tests.cli.dataset_support import (
     timed,
     write,
 )
+from tests.cli.spread_cluster import spread_cluster
 
 STEPS = 7
 ISO, DAY_FIRST, MONTH_FIRST = "%Y-%m-%d %H:%M:%S", "%d/%m/%Y %H:%M:%S", "%m/%d/%Y %H:%M:%S"
@@ -37,9 +38,8 @@ UNTIDY = ["respelled_cards", "respelled_keys", "other_date_order"]
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with Cluster.up(tmp_path_factory.mktemp("cluster"), 5) as running:
+    with spread_cluster(tmp_path_factory.mktemp("cluster"), 5) as running:
         yield running
-        running.down()
 
 
 class History:

@@ -33,13 +33,13 @@ def test_demo_writes_the_documented_result(tmp_path):
     assert "--overwrite" in run("demo", cwd=tmp_path, status=2).stderr
 
 
-def test_nodes_share_one_block_where_the_modes_are_all_large(tmp_path):
+def test_nodes_share_one_block_where_the_modes_are_all_large(cluster, tmp_path):
     random = np.random.default_rng(0)
     group = random.integers(4, size=150_000)
     modes = {name: 4 * random.integers(6000, size=len(group)) + group for name in ("user", "item", "tag")}
     data, out = tmp_path / "tags.parquet", tmp_path / "out"
     pq.write_table(pa.table(modes), data)
-    run("fit", data, "--modes", "user,item,tag", "--rank", 16, "--out", out, "--nodes", 3)
+    run("fit", data, "--modes", "user,item,tag", "--rank", 16, "--out", out, "--cluster", cluster.config.path)
     summary = json.loads((out / "result.json").read_text())
     assert summary["grid"] == [1, 1, 1] and summary["converged"]
     # The four groups alone would gain log(16) for each count.

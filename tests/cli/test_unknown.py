@@ -9,6 +9,7 @@ import pytest
 
 import elastic_cp
 from tests.cli.on_nodes import verify_on_nodes
+from tests.cli.spread_cluster import spread_cluster
 from tests.cli.test_docs import blocks, follow
 from tests.model import masked
 
@@ -53,9 +54,8 @@ def folder(tmp_path_factory, all_taps):
 
 @pytest.fixture(scope="module")
 def nodes(folder):
-    with elastic_cp.Cluster.up(folder / "cluster", 3) as cluster:
+    with spread_cluster(folder / "cluster", 3) as cluster:
         yield cluster
-        cluster.down()
 
 
 @pytest.fixture(scope="module")
