@@ -414,6 +414,19 @@ def a_generation_that_follows_an_unwritten_one(story):
     story.repeat(story.where("trial", job=story.job)[-1], generation=1000)
 
 
+@breaks("only a tiny job leaves its search unsaved, for 3 s")
+def an_unsaved_model_of_a_job_with_a_grid(story):
+    trial = story.where("trial", job=story.job)[0]
+    story["unsaved"].append(trial | {"name": f"found-{trial['rank']}-{trial['generation']}-0/0"})
+
+
+@breaks("only a tiny job leaves its search unsaved, for 3 s")
+def an_unsaved_model_of_a_late_generation(story):
+    story["submit"][0]["options"] |= {"grid": None, "owners": None}
+    trial = story.repeat(story.where("trial", job=story.job)[0], generation=1000)
+    story["unsaved"].append(trial | {"name": f"found-{trial['rank']}-1000-0/0"})
+
+
 @breaks("a generation's models are on two machines")
 def a_model_with_one_copy(story):
     for stored in story["stored"]:

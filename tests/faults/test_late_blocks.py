@@ -3,6 +3,8 @@
 import pytest
 
 from tests.faults import planted_terms
+from tests.faults.checker import check
+from tests.faults.record import Record
 from tests.faults.scenario import scenario
 from tests.faults.testbed import IN_ROWS
 
@@ -21,3 +23,20 @@ def test_a_standing_proposal_that_is_doubled_or_partly_left_out_is_caught(tmp_pa
     with scenario(tmp_path, 3, planted=True, entry=planted_terms.ENTRY, environment=environment) as s:
         s.wait(s.submit(loss="gaussian", grid=(8, 1, 1, 1)), lambda status: status["version"])
     assert "P2 rows that are read hold each exchange once" in s.findings.broken
+
+
+def test_a_lost_block_joins_workers_that_go_on_and_its_absence_is_caught(tmp_path):
+    """Such an epoch need not begin with every block, so the rules for its end must do."""
+    with scenario(tmp_path) as s:
+        job = s.held_job(grid=(5, 1, 1, 1))
+        epoch = s.running(job)["epoch"]
+        s.bed.kill_nodes([s.node("worker", but=["owner", "coordinator"])["id"]])
+        s.running(job, epoch)
+        s.finish(job)
+    record = Record(s.bed.record)
+    late = next(work for work in record["work"] if work["is_late"])
+    assert s.findings.seen["blocks that joined late"]
+    for step in record["step"]:
+        if step["step"] >= late["step"]:
+            step["exchanges"] = [each for each in step["exchanges"] if each[0] != late["block"]]
+    assert "the last step refits every block" in check(record).broken

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import time
@@ -19,6 +20,7 @@ from tests.faults.switches import Switches
 
 LEDGER_HOSTS = 3
 PACE_S = 0.15
+LOGGED_JOB = re.compile(rb"([0-9]{8}-[0-9]{6}-[0-9a-f]{6})/[0-9]")
 SCRUBBING = {"FAULTS_SCRUB_S": "4"}
 """The environment of a cluster that must find damage by itself."""
 IN_ROWS = {"FAULTS_WIDEST": "2"}
@@ -41,7 +43,7 @@ def until(condition, timeout_s=300):
 
 
 def list_files(node_folders):
-    """The checksum of every file that these nodes store."""
+    """The checksum of every file that these nodes store. A job that only a write log has is listed too."""
     found = {}
     for folder in node_folders:
         for parent, _, names in os.walk(folder / "files"):
@@ -49,6 +51,10 @@ def list_files(node_folders):
                 with contextlib.suppress(FileNotFoundError):
                     checksum = xxhash.xxh3_64_intdigest(path.read_bytes())
                     found[str(path.relative_to(folder / "files"))] = checksum
+        with contextlib.suppress(FileNotFoundError):
+            for job in set(LOGGED_JOB.findall((folder / "files" / write_log.NAME).read_bytes())):
+                if not (folder / "files" / job.decode()).exists():
+                    found[f"{job.decode()}/{write_log.NAME}"] = 0
     return found
 
 

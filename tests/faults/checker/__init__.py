@@ -31,7 +31,7 @@ def check(record, *, clock_error_s=0.0, stall_limit_s=None, is_long=False):
     datasets.check(record, findings, clock_error_s)
     readers.check(record, ledger, findings)
     answers.check(record, centers, findings)
-    search.check(record, ledger, findings)
+    search.check(record, ledger, findings, clock_error_s)
     route.check(record, ledger, findings)
     stalls.check(record, ledger, findings, clock_error_s, stall_limit_s)
     service.check(record, ledger, findings)

@@ -1,17 +1,42 @@
 """The search goes on from the ledger's last generation, and training starts from what it found."""
 
 import itertools
+import math
+import re
 from collections import Counter, defaultdict
 
 NOT_BEGUN = {"generations": 0, "done": False, "models": {}}
 WITHOUT_SEARCH = ("gamma", "rayleigh")
 LOG_LINKS, THEIR_SHARE = ("poisson-log", "bernoulli-logit"), 1 / 4
 """Of a time limit. From then on their trials may be dropped, which leaves no winner."""
+UNSAVED, UNSAVED_S = "only a tiny job leaves its search unsaved, for 3 s", 3.0
 
 
-def check(record, ledger, findings):
+def check(record, ledger, findings, clock_error_s):
+    _check_unsaved(record, findings, clock_error_s)
     _check_generations(record, ledger, findings)
     _check_starts(record, ledger, findings)
+
+
+def _check_unsaved(record, findings, clock_error_s):
+    """The 3 s begin before any trial, and the coordinator chooses after a trial of the model's generation."""
+    asked = {submit["reply"]: submit["options"] for submit in record["submit"]}
+    began = {}
+    for trial in sorted(record["trial"], key=lambda each: each["t"]):
+        for key in (trial["job"], (trial["job"], trial["epoch"], trial["generation"])):
+            began.setdefault(key, trial["t"])
+    for model in record["unsaved"]:
+        job, generation = model["job"], int(re.search("found-[0-9]+-([0-9]+)-", model["name"])[1])
+        options = asked.get(job, {})
+        is_large = (
+            any(map(options.get, ("grid", "owners", "ranks"))) or options.get("loss", "poisson") != "poisson"
+        )
+        after_s = began.get((job, model["epoch"], generation), math.inf) - began.get(job, 0)
+        findings.require(
+            not is_large and after_s < UNSAVED_S + clock_error_s,
+            UNSAVED,
+            f"{model['name']} after {after_s:.1f} s, with {options}",
+        )
 
 
 def _check_generations(record, ledger, findings):
