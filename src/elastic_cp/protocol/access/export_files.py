@@ -18,6 +18,7 @@ from elastic_cp.protocol.access.file_download import ExportStalled as ExportStal
 from elastic_cp.protocol.access.label_files import with_lists, with_quotes
 from elastic_cp.protocol.access.parts import Files, Parts
 from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.access.render_plan import balanced
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.peers import Greet, ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
@@ -189,13 +190,16 @@ class _Rendering:
         parts = self._parts
         turns = {is_long: asyncio.Semaphore(SHARDS_AT_ONCE) for is_long in (False, True)}
         alone: dict[Member, asyncio.Lock] = defaultdict(asyncio.Lock)
-        given: Counter[Member] = Counter()
+        held = {shard: list(inventory.of(parts.shards.name(shard))) for shard in sorted(self._left)}
+        long = filter(parts.is_long, held)
+        planned = balanced({shard: list(filter(inventory.is_usable, held[shard])) for shard in long})
+        given = Counter(planned.values())
         roll_call = RollCall(self._alive)
         began, last_few = now(), LAST_SHARE * len(self._left)
 
         async def render(shard: int) -> None:
             """One of the last few is given to a second holder too, and the first answer stands."""
-            holders, writing = list(inventory.of(parts.shards.name(shard))), asyncio.Lock()
+            holders, writing = held[shard], asyncio.Lock()
 
             async def once_more() -> None:
                 await self._written.until(lambda: len(self._left) <= last_few)
@@ -207,17 +211,17 @@ class _Rendering:
 
         async def try_holders(shard: int, holders: list[Member], writing: asyncio.Lock) -> None:
             while holders and shard in self._left and not writing.locked():
-                holder = min(holders, key=lambda node: (not inventory.is_usable(node), given[node]))
+                if (holder := planned.pop(shard, None)) is None:
+                    holder = min(holders, key=lambda node: (not inventory.is_usable(node), given[node]))
+                    given[holder] += 1
                 holders.remove(holder)
-                given[holder] += 1
                 own_turn = alone[holder] if parts.is_cut_for_memory(shard) else contextlib.nullcontext()
                 async with own_turn, turns[parts.is_long(shard)]:
                     if (files := await parts.fetch(shard, holder, inventory, roll_call)) is not None:
                         async with writing:
                             await self._write(shard, files)
 
-        # The largest first, so that they are spread evenly.
-        await every(map(render, sorted(self._left, key=lambda shard: -parts.shards.files[shard].size)))
+        await every(map(render, sorted(held, key=lambda shard: -parts.shards.files[shard].size)))
 
     async def _write(self, shard: int, files: Files) -> None:
         if shard not in self._left:
