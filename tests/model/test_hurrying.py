@@ -10,6 +10,7 @@ from elastic_cp.protocol.core.tasks import Scope
 from elastic_cp.protocol.epochs.periods import Periods
 from elastic_cp.protocol.train import worker
 from elastic_cp.protocol.train.messages import Work
+from elastic_cp.protocol.train.steps import Steps
 
 
 @pytest.mark.parametrize(
@@ -59,3 +60,10 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
     monkeypatch.setattr(working, "_replica", replica)
     asyncio.run(working.work(order))
     assert exchanged == proposed
+
+
+def test_a_block_that_is_away_is_not_hurried():
+    """Its next exchange is its last refit, which it would drop."""
+    steps = Steps.__new__(Steps)
+    steps._view, steps.sequences, steps._away = SimpleNamespace(epoch=None, blocks="abc"), [5, 5, 4], {2}
+    assert [(node, each.block, each.sequence) for node, each in steps._hurries([0])] == [("b", 1, 6)]

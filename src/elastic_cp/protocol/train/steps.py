@@ -294,7 +294,8 @@ class Steps:
         return set(range(len(self.sequences))).difference(self._arrivals)
 
     def _hurries(self, ready: Iterable[int]) -> _Calls:
-        view, late = self._view, sorted(set(range(len(self.sequences))).difference(ready))
+        """Not for blocks that are away: their next exchange is another period's, perhaps the last refit."""
+        view, late = self._view, sorted(set(range(len(self.sequences))).difference(ready, self._away))
         return [(view.blocks[block], m.Hurry(view.epoch, block, self.sequences[block] + 1)) for block in late]
 
     def _seal(self, blocks: Sequence[int], decision: Decision, *, pin: bool, final: bool) -> None:
