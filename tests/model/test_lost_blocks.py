@@ -103,3 +103,17 @@ def test_a_block_whose_counts_have_become_an_estimate_must_exchange_again():
     assert not lost.allow_convergence(9)
     lost.heard([4])
     assert lost.allow_convergence(10)
+
+
+def test_the_round_that_lacks_a_restarted_blocks_gain_cannot_end_the_fit(tensor):
+    """Its first estimate shows no change, so that round's pace is too low, also if it has missed no step."""
+    job = new_job(tensor)
+    counts = {}
+    for _ in range(4):
+        job.step()
+        counts |= {block: job.replicas[block].counts for block in job._idle}
+    assert job.controller._progress_estimates.residual < np.inf
+    go_on(job, [3], counts)
+    while 3 not in job.controller._lateness.latest or job.controller._lateness.steps == 4:
+        job.step()
+    assert job.controller._progress_estimates.residual == np.inf
