@@ -119,6 +119,8 @@ class PoissonReplica:
         """Private rows after a period on a share. Copying all of them would cost more than such a period."""
         self._started: list[Array] = []
         """A sample of the shared rows that the latest period started from."""
+        self._noise = 0.0
+        """Of a lone block's mini-batches, in the latest period that had several."""
         self._unobserved: Array | None = None
         """What the held counts of replicated slices have beyond the observed ones."""
         self._tied: list[Array] = []
@@ -246,7 +248,7 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             progress_estimate=progress_estimate,
             mass=mass,
-            spread=_distance(self._started, _sampled(counts), center.own_sums),
+            spread=_distance(self._started, _sampled(counts), center.own_sums) + self._noise,
             moved=moved,
         )
 
@@ -559,6 +561,9 @@ class PoissonReplica:
         run()
         ending = kernel.finish()
         if method == "elastic":
+            if self._problem.blocks == 1:
+                # Its counts become the center, so they show no noise. The running average has a half's.
+                self._noise = _distance(_sampled(ending.averages), _sampled(ending.counts), start.own_sums)
             return proposing(ending.counts, ending.weight / (1 + pull))
 
         # Averaging and the tied rule propose the replica itself, in which its start has not yet faded.
