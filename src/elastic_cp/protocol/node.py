@@ -237,7 +237,8 @@ class Roles:
         details = {field: getattr(request, field) for field in fields}
 
         async def timed() -> Any:
-            with span(kind.__name__, epoch=self.session.epoch.number, **details):
+            shown = {field: own for field, own in details.items() if isinstance(own, int | float | str)}
+            with span(kind.__name__, epoch=self.session.epoch.number, **shown):
                 return await handler(request)
 
         return await self.session.scope.once((kind, *details.values()), timed)
