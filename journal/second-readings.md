@@ -1,0 +1,54 @@
+# Second readings of the tests that changed after a4f1055a
+
+A second reader (a model), who wrote none of these changes, read every change to an existing test, checker or harness under `tests/faults`, `tests/simulation`, `tests/cluster` and `tests/upgrade`. The questions were whether each is as strict as before, and whether it still meets what it was written for. Of `tests/cli` and `tests/client`, only the tests of faults and those that start their own cluster were read.
+
+## Two wrong ends that the fault tests found
+
+Both came with [late blocks](late-blocks.md), and both failed only now and then. The checker was right each time.
+
+| Broken rule | Cause | Now |
+|---|---|---|
+| The last step refits every block | The gathering step also hurried blocks that were away. The request waited on the node, and made the block drop its next period, which was its last refit. Two records show it. | A block that is away is not hurried. |
+| A fit converges only at rest | A new worker's first estimate shows no gain. If its block had missed no step, that round counted all the same, with a pace about 28% too low. | Such a block counts as late, so that round cannot end the fit. |
+
+The simulator could meet neither: its controller gathers with whole periods and measures no pace. Each has a test in `tests/model` that failed first.
+
+## Made strict again
+
+| Test | What was lost | Now |
+|---|---|---|
+| `faults/checker/search.py` | Any job was excused for any time, once it had kept a model in memory. | A new rule allows that only without a grid, owners, several ranks or another loss, and for 3 s. It has two forgeries. |
+| `faults/testbed.py` | The audit skipped the write log, so a deleted job could have stayed in it. | A job that only a log still has counts as a file that is left. |
+| `faults/checker/route.py`, `center.py` | An epoch that goes on need not begin with every block, but no test required a late block or forged one. | `test_late_blocks.py` does both. |
+| `cli/test_unknown.py`, `test_add_verdicts.py`, `test_dataset_histories.py`, one test of `test_client_processes.py` | Their own clusters gave each fit one block. | They have several again. |
+| `cli/test_fit.py`, nodes that share one block | Its fit had become tiny, so it had one block for another reason. | It runs on the cluster that spreads small fits. |
+| `simulation/test_rare_meetings.py`, two lost messages | The planted bug was not caught, since the lost `Shuffle` now reads ahead and does not wait. | The story loses the one that waits. |
+| `simulation/links.py` | The leader passes on compressed ledger values, so a seed's run depended on the temporary folder's name. | Such a value is sized without that name. |
+
+## Accepted
+
+| Change | Why it stands |
+|---|---|
+| Existing stories run without the limits for tiny jobs | They keep their nodes. Tiny jobs have their own stories and seeds, and one test with real kills. |
+| `checkers/changes.py` allows an add to be refused if it moves a tap back into a dropped day | The checker finds such a tap in the named file by its own rows. No order of files tells it from an old copy. |
+| `checkers/changes.py`, `records.py`: refreshes, and a tiny job's tensor | The rows are checked again against the version that the job names. |
+| `checkers/zones.py` skips the write that ends an upload | The client made that write before, and was skipped too. |
+| `counting.py`: a barrier need not wait for a block that is away | That is the new design. The final version must still have every block's refit. |
+| `faults/checker/holds.py`, `recorded_export.py` | Holds are now written by the leader. Only a release that got no answer is matched by time, where all were matched by revision. |
+| `faults/test_disks.py` also removes the write log | It is one more copy of the shard. |
+| `test_long_queue.py`: bursts of 48 and 112, for 3 and 18, less each waiting client's signs of life | Requests and commits a job are flat at the old sizes too (8.8 and 9.5; 10.3 and 11.7). The new count of looks in the line is not: 5, 278, 480 and 539 a job at 3, 18, 48 and 112. It levels off, and is not constant. |
+| `test_deleting.py`, `test_vetting.py`, `test_etcd_database.py`, `test_restart_*.py` | They demand more: no key is left, transactions and removals are covered, and so are four hosts. |
+| `test_dataset_sums.py`, `test_keys.py`, `test_unled_datasets.py`, `test_late_stalls.py`, `test_ledger_waits.py` | They strike the requests that took the old ones' place, with the same limits. |
+| `test_upgrading.py`, `upgrade/test_clusters.py`, `test_results.py`, `test_docs.py` | They follow two breaks: the first release's unfinished fits begin again, and verification in parts is gone. Nothing keeps a restarted fit from ending above its earlier loss. |
+| `recorded_node.py` never puts an assignment off when ranges are tested | The story needs its assignment. Putting one off is tested only in the simulator. |
+| Tests that fit on the defaults, such as `test_nothing_is_left.py` and the statistical ones | They judge what a user gets, which is now one block. |
+
+## The replacement of a ledger host
+
+`test_ledger_replacement.py` is stricter than its expected failure was. It writes after the fault, and then restarts all hosts with the newest write only on the old host.
+
+No fault was found in `handover.py`. The last entry is committed only while a majority of all four seats is among the three that stay. Until the old seat is removed, every write has three copies, so two of them stay. Not tested: a replacement on five hosts, and the loss of the new host between that entry and the removal.
+
+## One change by this reader, which needs another's check
+
+`test_takeover.py::test_a_job_that_holds_up_no_other_does_not_rest` has a period of 30 s for 3 s. Steps now outlive failures and count as progress, so the old story never reached ten fruitless epochs. Its limits are the same, and it fails if the job is made to rest.
