@@ -29,3 +29,45 @@ The center is the sum of every block's latest counts. So the counts of a lost bl
 - A block that is back is let in by a step that names no exchange, and reads the rows as of that step.
 - Blocks that were lost together share their counts by their sizes. The sum stays exact, and once one of them has exchanged, the others must too before the fit converges.
 - The last step does not wait for a block that is away. That block makes its last refit as an exchange of its own when it is back, and meanwhile each finished block's rows are copied to a second node. A failure during the last save then costs a reopening and the save.
+
+This is for `elastic` Poisson fits with private slices, in memory. The other losses keep their blocks' proposals at the owners, where they are lost with an owner, and the other methods wait for every block anyway.
+
+## What was measured
+
+Real machines are eight network namespaces of 0.45 of a core, with 101 million nonzeros at rank 32 from files. **The computer was two to three times overbooked, the clean time wandered from 18 to 24 s, and each case ran once.** One machine vanishes every 4 s, which may be the leader, and an empty one is started.
+
+| Kills | Code | Outcome |
+|---|---|---|
+| From the submission on | Before | No end in 90 s. The load ended after 54 s, and training never began. |
+| From training on | Late blocks alone | No end in 52 s: four steps |
+| | And blocks stay whole after a failure | No end in 57 s: 26 steps |
+| | And a replacement takes a second block at once, but on a quieter computer | **Converged in 39.5 s for a clean 17.9**, through 7 kills, and verified |
+| Five, from the submission on | Late blocks | Converged in 46 s, and verified |
+| From the submission on | Nearly all of it | **No end in 80 s.** The load ended after 13 s and the search after 36. Training then made 27 steps. |
+| From training on, with `--grid 32x1x1x1` | The same | No end in 47 s, and none in 35 s when a late block's first period went first |
+
+A recovery in training took 0.3 to 0.7 s from the verdict, where it had taken 1.5 to 1.9, and the periods ran on through it.
+
+In one process with a virtual clock, 5 million nonzeros on eight blocks converged after 6.7 passes' time. Losing a block every 6 passes, for 3, took 14.9. Losing one every 4, for 4, so that some block was always away, took 17.9. Both fits were 0.07% higher than the clean one.
+
+In the simulator, a fit whose periods of 4.5 s outlast the 4 s between kills now ends within the 60 s of its test. Before, it made no step.
+
+## Wrong guesses
+
+- **That a failure's first epoch may even out the blocks.** An assignment of ranges followed the first kill by 1.6 s, and assigned blocks cannot join late. Blocks now stay whole for 6 s, and an assignment is given up if failures keep coming.
+- **That a late block could be refitted after the last step without an exchange.** A block that was lost just after a version would then not have exchanged since, which the promises forbid.
+- **That any step shows progress.** A job that killed a node in each epoch still made steps, and so never let other jobs by. Only a step that takes the slowest block further counts now.
+- **That training was what kept the fit from ending.** From the submission on, the load and the search take most of the time. A load that had outlived the machines which listed its files also began again twice, since nobody could judge the files' stamps. Later machines now do.
+
+## What is left
+
+- A load needs one gap of about 3.3 s for the lost blocks' rows, the labels and the build, and the blocks then need another to be stored.
+- A failure in the load cuts four blocks a node. Those of a node are lost together, so all must return before the fit may converge, and on overbooked cores they returned more slowly than they were lost. In two runs the job read its files again after `loaded`, so some block had probably lost all three copies.
+- A late block's first period goes before its node's others, and no survivor's block is moved after a failure if nodes have several. Neither gain could be told from the noise.
+- Nothing here has run on more than eight machines, other than in the simulator's narrow trees.
+
+## Moves, and shorter steps
+
+A move is now priced at 3 ms a node, which is what it cost among 499. A machine that is named slow in training or in the last save must first have cost as much. A dataset's blocks are never stored, and a job beside a slow machine opens once. These follow from the traces of 499 machines, and were not timed.
+
+**Estimating passes on small blocks gained nothing.** In one process, 192 blocks had seven riders a station, as on 499 machines. A step was charged 0.2 s, and 0.58 s for a whole pass. The fit was never near enough to convergence for an estimate until it had converged. It took four passes and a refit, for 4.0 s, and with estimates allowed a look more, for 4.4 s. That is one easy tensor, and the threshold stays.

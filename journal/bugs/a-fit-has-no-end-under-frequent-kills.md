@@ -28,4 +28,8 @@ Cases: cluster 5
 
 It was not kept, since the fit steps on and still does not end. The last steps need every block at once, and with a period above the gap some block's worker is always younger than a period. Each block's last refit would have to be stored on two machines by itself, against a center that stays fixed across epochs. That was not built.
 
-**Test.** `tests/simulation/test_open_waits.py` is expected to fail.
+**The third attempt** built that, and [was kept](../late-blocks.md). Periods run on, lost blocks join late, and the last refit and its save go block by block. With kills from the start of training on, the fit of 101 million nonzeros ends in 2.2 times its clean time.
+
+**Still open** are kills from the submission on. The load and the search now end, but training on the four blocks a node that a failure in the load leaves had not converged after 80 s, on an overbooked computer.
+
+**Tests.** `tests/simulation/test_open_waits.py` and `test_late_workers.py` pass.
