@@ -52,10 +52,14 @@ In one process with a virtual clock, 5 million nonzeros on eight blocks converge
 
 In the simulator, a fit whose periods of 4.5 s outlast the 4 s between kills now ends within the 60 s of its test. Before, it made no step.
 
+With one machine at a fifth and at a twentieth from the start of training on, the fit took 1.11 and 1.15 times one clean run's 25 s. It moved work as before.
+
 ## Wrong guesses
 
 - **That a failure's first epoch may even out the blocks.** An assignment of ranges followed the first kill by 1.6 s, and assigned blocks cannot join late. Blocks now stay whole for 6 s, and an assignment is given up if failures keep coming.
+- **That two failures are reason enough for that.** On 70 machines, two kills 2 s apart had every node open its block again, for 4 s. Failures must now have gone on for over 9 s. That was not run there again.
 - **That a late block could be refitted after the last step without an exchange.** A block that was lost just after a version would then not have exchanged since, which the promises forbid.
+- **That an order to hurry can wait for a block that is away.** It made that block drop its last refit, which had the same sequence number. A fault test found that, and also that a new worker's missing gain made the pace seem 28% lower.
 - **That any step shows progress.** A job that killed a node in each epoch still made steps, and so never let other jobs by. Only a step that takes the slowest block further counts now.
 - **That training was what kept the fit from ending.** From the submission on, the load and the search take most of the time. A load that had outlived the machines which listed its files also began again twice, since nobody could judge the files' stamps. Later machines now do.
 
@@ -64,7 +68,7 @@ In the simulator, a fit whose periods of 4.5 s outlast the 4 s between kills now
 - A load needs one gap of about 3.3 s for the lost blocks' rows, the labels and the build, and the blocks then need another to be stored.
 - A failure in the load cuts four blocks a node. Those of a node are lost together, so all must return before the fit may converge, and on overbooked cores they returned more slowly than they were lost. In two runs the job read its files again after `loaded`, so some block had probably lost all three copies.
 - A late block's first period goes before its node's others, and no survivor's block is moved after a failure if nodes have several. Neither gain could be told from the noise.
-- Nothing here has run on more than eight machines, other than in the simulator's narrow trees.
+- A failure before the first step is no cheaper than it was, since that step needs every block. On 70 separate machines, two kills in the search made a fit of 6.2 s take 17.2. The earlier code took 26.3 s, but there the second victim was the leader.
 
 ## Moves, and shorter steps
 

@@ -288,13 +288,14 @@ def test_late_parts_of_the_node_that_had_a_range_before_count_for_nothing():
 
 def test_an_assignment_is_given_up_for_whole_blocks_if_failures_keep_coming():
     async def story(world, assignments):
-        job = await training(world, exchanges=120)
+        job = await training(world, exchanges=160)
         await users.until(world, lambda: world.records[job].layout.loaded)
         followers(world)[0].kill()
         await users.until(world, lambda: assignments)
         late = world.when(lambda seen: request("Work")(seen) and seen.detail.request.is_late)
-        for victim in followers(world)[1:4]:
+        for turn, victim in enumerate(followers(world)[1:] * 2):
             await asyncio.sleep(3)
+            assert turn > 2 or not late.done()
             victim.kill()
             victim.start()
         await finished(world, job, 120)

@@ -99,14 +99,14 @@ def can_reassign(view: View) -> bool:
 def is_put_off(view: View, layout: Layout) -> bool:
     """Whether the blocks stay whole after a failure. Only whole ones can join late, and more may fail.
 
-    If failures keep coming, an assignment is given up for whole blocks too.
+    Giving an assignment up has every node fetch and refit a block, so a mere burst of failures does not.
     """
     if not outlives_epochs(layout.problem):
         return False
     if any(opened.ranges for opened in view.opened.values()):
-        return keeps_failing(view) and (
-            layout.grid.in_hash_order or len(copies.stored_on(view)) == layout.grid.blocks
-        )
+        lately, earlier = _failures_within(view, 1.5 * CALM_S), _failures_within(view, 4 * CALM_S)
+        are_kept = layout.grid.in_hash_order or len(copies.stored_on(view)) == layout.grid.blocks
+        return are_kept and lately > 0 and earlier - lately > 1
     return keeps_failing(view) or (bool(_periods(view)) and _failures_within(view, CALM_S) > 0)
 
 
