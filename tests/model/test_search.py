@@ -132,7 +132,6 @@ def test_trials_that_agree_end_a_search_at_once_and_others_do_not():
 
 def test_a_search_goes_on_while_it_gains_and_never_loses_its_best(monkeypatch):
     monkeypatch.setattr(tournament, "ENOUGH", (6, 96))
-    monkeypatch.setattr(tournament, "EARLY", (6, 96))
     standings, winners = judged([1.1] + [0.1] * 7, judged([1.0, 0.9])[0])
     assert not standings.done and winners == [(0, None), (None, 0), (None, 1), (1, None)]
     standings, winners = judged([1.0] * 32, standings)
@@ -141,16 +140,6 @@ def test_a_search_goes_on_while_it_gains_and_never_loses_its_best(monkeypatch):
     assert not standings.done
     standings, winners = judged([1.0, 1.1], standings)
     assert standings.done and winners[0] == (None, 0)
-
-
-@pytest.mark.parametrize(
-    ("gain", "parent", "trials"), [(0.0006, None, 12), (0.0006, 0, 40), (0.002, None, 40)]
-)
-def test_a_search_ends_early_once_it_gains_little_and_another_lineage_is_as_good(gain, parent, trials):
-    standings, _ = judged([1.0, 0.99, 0.5, 0.5])
-    while not standings.done:
-        standings, _ = judged([(1 + gain) ** standings.generations, 0.5, 0.5, 0.5], standings, parent=parent)
-    assert standings.trials == trials
 
 
 def test_on_the_default_budget_too_a_search_goes_on_while_it_gains_and_never_loses_its_best():

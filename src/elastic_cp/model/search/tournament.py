@@ -29,10 +29,6 @@ A single trial ends up to half of it below a whole search, so it need only gain 
 ENOUGH = (3, 20)
 """The generations and the trials of a whole search. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
-EARLY = (2, 12)
-"""The generations and the trials after which a search ends if it has come to rest."""
-PROGRESS, RIVAL = 1.5e-3, 3e-3
-"""It has if a generation gains under the first, and another lineage is within the second of the best."""
 LEAST_COST = 1 / 2
 """Below it they cost less, down to this, and a few searchers get more of them. Many never need to."""
 LARGE = 50_000_000
@@ -72,8 +68,6 @@ class Standings(msgspec.Struct, frozen=True):
     kept: tuple[Kept, ...] = ()
     """The best first. None, once a search is done, means that the earlier result has not been beaten."""
     done: bool = False
-    advanced: tuple[int, float] = (0, 0.0)
-    """The trials and the best score when that last rose by `PROGRESS`."""
 
 
 class Winner(NamedTuple):
@@ -127,15 +121,8 @@ def judge(
     cost = max(rank / USUAL_RANK, LEAST_COST) * min(threads, MOST_COSTLY_THREADS)
     work = count * max(cost * (LEAST_COST if entries > LARGE else 1), LEAST_COST)
     spent = generations * max(cost, 1) >= ENOUGH[0] and work >= ENOUGH[1]
-    has_risen = not standings.kept or best > standings.advanced[1] + PROGRESS * abs(best)
-    advanced = (count, best) if field and has_risen else standings.advanced
-    is_idle = len(field) > 1 and count - advanced[0] >= max(KEPT, len(trials))
-    is_idle = is_idle and field[1][0].score >= best - RIVAL * abs(best)
-    spent |= (
-        is_idle and generations >= EARLY[0] and count * (LEAST_COST if entries > LARGE else 1) >= EARLY[1]
-    )
     # The few best of many trials are close on any tensor.
     declined = bool(trials) and all(math.isnan(score) for _, score in trials.values())
     done = spent or declined or confirmations >= max(KEPT, len(trials) / 2)
     kept = tuple(each for each, _ in field)
-    return Standings(generations, count, confirmations, kept, done, advanced), [winner for _, winner in field]
+    return Standings(generations, count, confirmations, kept, done), [winner for _, winner in field]
