@@ -49,6 +49,8 @@ The simulator could meet neither: its controller gathers with whole periods and 
 
 No fault was found in `handover.py`. The last entry is committed only while a majority of all four seats is among the three that stay. Until the old seat is removed, every write has three copies, so two of them stay. Not tested: a replacement on five hosts, and the loss of the new host between that entry and the removal.
 
-## One change by this reader, which needs another's check
+## Changes by this reader, which need another's check
+
+The new rule that the center holds each block's counts once failed by chance, in one of three runs of a test with three kills. Two blocks that were lost together had shared their counts by their sizes, with an error of 97 in 36,053, and only one had exchanged since. That is the design, and the fit cannot converge meanwhile. Until every block has exchanged in such an epoch, the rule now allows half a block's share, which still catches a block that is doubled or left out. From then on it allows a thousandth, as before.
 
 `test_takeover.py::test_a_job_that_holds_up_no_other_does_not_rest` has a period of 30 s for 3 s. Steps now outlive failures and count as progress, so the old story never reached ten fruitless epochs. Its limits are the same, and it fails if the job is made to rest.

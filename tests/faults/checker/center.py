@@ -192,12 +192,14 @@ class Replay:
                 _same(rule, event["rule"]), "P2 every owner gets the same weights", f"step {event['step']}"
             )
             exchanges[event["step"]].update(map(tuple, event["exchanges"]))
+        unheard = set(self._sequences)
         for step in sorted(rules):
             self._apply(Rule(**rules[step]), sorted(exchanges[step]))
             for block in (block for block, its_step in admitted.items() if its_step == step):
                 self._check_reads(block, self._sequences[block])
                 self._findings.seen["blocks that joined late"] += 1
-            self._check_mass(Rule(**rules[step]), step)
+            unheard -= {block for block, _ in exchanges[step]}
+            self._check_mass(Rule(**rules[step]), step, may_estimate=self.goes_on and bool(unheard))
             self.history[step] = (dict(self.rows), dict(self._sequences))
             yield step
 
@@ -288,13 +290,18 @@ class Replay:
         rows = self.rows.get(event["shard"])
         return rows is not None and has_sketch(rows, event["sketch"])
 
-    def _check_mass(self, rule, step):
-        """A block whose counts were added again, or taken out, would change the center's total."""
+    def _check_mass(self, rule, step, *, may_estimate):
+        """A block whose counts were added again, or taken out, would change the center's total.
+
+        Blocks that were lost together share their counts by a guess, whose error shows from the first one's
+        exchange until the last one's.
+        """
         problem = self._problem
         is_plain = problem.has_private_slices and not (problem.is_masked or problem.settings.ridge)
         if rule.mass is not None and is_plain and problem.settings.method == "elastic":
             ratio = float(np.sum(rule.mass[1])) / problem.totals.total
-            self._require(abs(ratio - 1) < 1e-3, ONCE, f"step {step} has {ratio} of them")
+            allowed = 0.5 / len(self._sequences) if may_estimate else 1e-3
+            self._require(abs(ratio - 1) < allowed, ONCE, f"step {step} has {ratio} of them")
 
     def _require(self, holds, rule, detail):
         self._findings.require(holds, rule, f"{self._name}: {detail}")
