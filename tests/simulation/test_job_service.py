@@ -15,6 +15,7 @@ from elastic_cp.protocol.core import distance
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.jobs import job_service
+from elastic_cp.protocol.jobs import messages as m
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, scenario, training, written
 from tests.simulation.test_full_disks import small_jobs
@@ -250,3 +251,15 @@ def test_each_client_sees_every_earlier_write_while_leaders_and_the_ledger_fail(
     world = World(seed)
     world.rows_a_node = small_jobs(4).rows_a_node
     play(story, world)
+
+
+@scenario()
+async def test_the_leader_outlives_a_deletion_that_the_client_has_also_made_in_the_ledger(world):
+    """The request is answered before the leader's scan has found the deletion."""
+    job = (await finished(world, await users.submit(world, exchanges=2))).id
+    leader = world.leader.node._election.leader
+    async with leader._catalog._scanning:
+        await world.control.ledger_registry.delete_jobs([job])
+        await world.control.link.insist(m.Delete((job,), only_ended=False))
+    await asyncio.sleep(10)
+    assert world.leader.node._election.leader is leader

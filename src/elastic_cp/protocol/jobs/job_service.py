@@ -129,7 +129,7 @@ class JobService:
         strays = () if catalog.rollback.lost else catalog.strays()
         deleted = await self._registry.delete_jobs(request.jobs, only_ended=request.only_ended, strays=strays)
         for job in deleted:  # Also again, for files that an upload has brought since.
-            catalog.learn(JobRecord.of_deleted(job))
+            catalog.tell(JobRecord.of_deleted(job))
         return deleted
 
     async def _read(self, key: str) -> tuple[bytes, int]:
