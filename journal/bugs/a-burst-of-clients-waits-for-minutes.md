@@ -1,6 +1,6 @@
 # Fifty clients at once wait minutes for small jobs on weak machines
 
-Status: open.
+Status: fixed. [The leader now serves the clients](../the-leader-serves-the-clients.md): 50 clients get 147 to 300 jobs a minute, where they got 31 to 68.
 Cases: cluster 21
 
 **Found** in the project's own [measurement](../fair-shares.md#a-burst-on-a-weak-cluster), which named two suspects. Both were now tried, with 50 clients and small jobs on six one-node machines. They shared three cores with etcd and the clients, without quotas.
@@ -31,4 +31,4 @@ So etcd has less to do, but the burst still takes minutes, and no gain in time i
 In the third run 17 clients showed a stall, and in the fourth one did. Their reasons were not kept.
 Independent testing (model-run) then paused the ledger for 8 s, and later killed it. The leader had learned to be patient, so a queued client went on saying `queued`. A hidden stall is worse than a busy ledger.
 
-**Test.** `tests/simulation/test_long_queue.py` has the expected failure: waiting clients keep asking the leader, so a job costs it twice the looks in a burst of 18 as in one of 3.
+**Test.** `tests/simulation/test_long_queue.py` had the expected failure, and now passes. `tests/simulation/test_job_service.py` has a crowd that leaves the ledger alone, and the stalls that must still show.
