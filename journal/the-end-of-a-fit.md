@@ -33,6 +33,8 @@ We profiled four nodes on four cores of a busy Xeon, with 510,000 cards a node, 
 
 The files are the same byte for byte, but for the times in `result.json`. Nothing is written before the job has ended. The prepared part is made again if the job's options, layout or warm start have changed, or if making it failed. A separate `export` makes it beside the rendering, and gains only the matching.
 
+**Round trips do not grow with the nodes.** After the job's end, the longest chain of requests had 4 in a cold export and 8 in a warm one, on 4 nodes and on 32 packed ones. Each lists the nodes once. With a million taps the exports took 0.12 and 0.23 s cold, and 0.71 and 0.94 s warm. So a warm export keeps a fixed cost at 12,000 stations, whatever the number of cards.
+
 ## What did not pay
 
 | Tried, on one shard | Result |
