@@ -44,3 +44,6 @@ The last rule was chosen on the first set of 56 runs, and judged on the second o
 | 3, 24, 0.1%, 0.1% | 0.93, 99.71, 0 | 0.84, 99.37, 2 |
 
 The first rule lost only 0.09% and 0.19% on average. But a late trial can still find a better optimum after two lineages have agreed, and the most careful rule missed that too, while it saved only 7 to 16% of the trials.
+
+Without the early end, 28 more runs of the second set reached 100.02% of the fit from before the two smaller savings, on average. Single runs lay between 99.46 and 100.52%, since any change sends the trials down other paths.
+On 84 million nonzeros at rank 4 with two nodes, 13 seeds ended between 0.10125 and 0.10221, with a mean of 0.10174. At `fe49e0b7` they ended between 0.10126 and 0.10221, with a mean of 0.10186. The means differ by about one standard error.
