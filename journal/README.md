@@ -10,6 +10,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [the-kernel-and-the-export](the-kernel-and-the-export.md) | bfloat16 tables, a narrowed last refit, and last week's private rows | Stands |
+| [a-search-that-comes-to-rest](a-search-that-comes-to-rest.md) | Ending a search early | Stands |
 | [unknown-cells](unknown-cells.md) | Weights, filling in for outages, and fitting only the given cells | Stands |
 | [the-weekly-phases](the-weekly-phases.md) | Looks, estimated passes, a refit that scores, and rows without zeros | Stands; adds to last-refit |
 | [a-quicker-refresh](a-quicker-refresh.md) | Events opened as keys, estimated passes in cold fits, and what holds the refresh | Stands; its aim is missed |
@@ -69,6 +71,12 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [opening-a-window](opening-a-window.md) | Opening stored events in half the time, and what numbered cards would add | Stands; its aim is missed |
+| [the-bulk-of-an-add](the-bulk-of-an-add.md) | An add unpacks only the rows that may meet another | Stands |
+| [a-flat-load](a-flat-load.md) | A load's reading and shuffle have a flat profile | Stands; its aim is missed |
+| [a-shuffle-that-does-not-wait](a-shuffle-that-does-not-wait.md) | Reading ahead, and going around a late relay | Stands |
+| [the-refresh-as-one-job](the-refresh-as-one-job.md) | A fit that opens its version before the commit | Stands; its aim is missed |
+| [counting-cells-where-they-lie](counting-cells-where-they-lie.md) | A fit without cards counts its cells on the nodes | Stands; no gain on 70 machines |
 | [one-verdict-for-adds-and-fits](one-verdict-for-adds-and-fits.md) | One verdict for adds and fits | Stands |
 | [the-order-of-a-datasets-files](the-order-of-a-datasets-files.md) | The order of a dataset's files | Stands |
 | [one-search-for-two-spellings](one-search-for-two-spellings.md) | One search for two spellings | Stands |
@@ -100,7 +108,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [declared-folders](declared-folders.md) | Declared folders, in place of guessing where the input lives | Stands |
 | [manifests](manifests.md) | The exporter's list of files, and where it is checked | Stands |
 | [raw-taps](raw-taps.md) | Generating a feed in order of time, with known totals | Stands |
-| [the-stored-format](the-stored-format.md) | One new format for datasets, in two steps | Stands |
+| [the-stored-format](the-stored-format.md) | One new format for datasets, in two steps | Its second step is not built; see opening-a-window |
 | [what-a-row-is](what-a-row-is.md) | `--key` or `--no-key`, and one guard against overlapping exports | Stands |
 | [empty-cells](empty-cells.md) | Incomplete rows are stored, and counted exactly | Stands |
 | [nearly-empty-dates](nearly-empty-dates.md) | Named dates are held against the rows | Stands |
@@ -114,6 +122,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [the-leader-serves-the-clients](the-leader-serves-the-clients.md) | Submissions in batches, pushed changes, and records that go away | Stands |
+| [nodes-that-pay](nodes-that-pay.md) | A fit gets the nodes that make it faster, and a tiny one defers its writes | Stands |
 | [judging-at-the-commit](judging-at-the-commit.md) | Copies are judged at the commit | Stands |
 | [promises-that-were-reworded](promises-that-were-reworded.md) | Promises that were reworded | Stands |
 | [handouts](handouts.md) | Values that every range needs | Stands |
@@ -144,6 +154,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [who-calls-the-ledger](who-calls-the-ledger.md) | Five candidates watch the lease, and ledger hosts get no blocks | Stands |
+| [advice-for-a-busy-ledger](advice-for-a-busy-ledger.md) | No destructive advice for a ledger that is only busy | Stands |
 | [backups-beside-changes](backups-beside-changes.md) | A backup of running machines holds a whole version in any order | Stands |
 | [ledger-replacements](ledger-replacements.md) | Replacing a ledger host by one with another name | Stands |
 | [ledger-lines](ledger-lines.md) | Telling ledgers and their resumptions apart without a clock | Stands |
@@ -168,6 +180,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [one-query-path](one-query-path.md) | Margins, `inspect` and `verify` as one query | Stands |
+| [the-end-of-a-fit](the-end-of-a-fit.md) | The last save and the export | Stands |
 | [what-was-observed](what-was-observed.md) | One record of what a result observed | Stands |
 | [labels-that-many-use](labels-that-many-use.md) | A name shows only the labels that many riders use | Stands |
 | [after-the-fit](after-the-fit.md) | `score`, `--fix`, `expected`, drift and the estimator | Stands |
@@ -187,7 +201,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [verifying-at-full-size](verifying-at-full-size.md) | A second opinion on 3 billion nonzeros | Stands |
 | [private-until-named](private-until-named.md) | Which labels, dates and components may be shared | Stands; replaces the-client's part on hiding people |
 | [named-periods](named-periods.md) | The user names the period | Stands |
-| [new-patterns](new-patterns.md) | Free components beside the earlier patterns | Stands |
+| [new-patterns](new-patterns.md) | Free components beside the earlier patterns | History; comparing counts replaced it |
 | [verifying-keys](verifying-keys.md) | Settling keys a second time, also across machines | Stands |
 | [comparing-counts](comparing-counts.md) | One comparison of observed counts, and its calibration | Stands |
 | [sums-in-results](sums-in-results.md) | The sums that a result keeps, and their cost | Stands |
@@ -196,6 +210,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [second-readings](second-readings.md) | Changed tests, read by a second model; two wrong ends of late blocks | Stands |
 | [checking-the-datasets-fixes](checking-the-datasets-fixes.md) | Checking the fixes since `e85b66e` | Stands |
 | [rereading-the-loosened-tests](rereading-the-loosened-tests.md) | Tests that were loosened before `e85b66e`, and what was restored | Stands |
 | [simulator](simulator.md) | Its design, and the bugs that it found | Stands |
@@ -209,6 +224,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [the-refresh-on-separate-machines](the-refresh-on-separate-machines.md) | 70 machines, where quicker kernels gained almost nothing | Stands; its aims are missed |
 | [a-year-on-64-machines](a-year-on-64-machines.md) | Adding and fitting 35 billion taps | Stands |
 | [the-refresh-on-16-machines](the-refresh-on-16-machines.md) | The weekly refresh and the cold fit, on free and full links | Stands; its aims are missed |
 | [moving-work-on-16-machines](moving-work-on-16-machines.md) | Slow and vanishing machines at full size, and later refreshes | Stands |
@@ -217,7 +233,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [512-machines](512-machines.md) | The first runs on 512 machines | History; relays and one-tree replaced its standby connections |
 | [twenty-seconds](twenty-seconds.md) | What limits each phase now, and what block copies cost | Stands |
 | [coordinator-load](coordinator-load.md) | The coordinator's core was the limit | The diagnosis stands; one-tree replaced the spared coordinator |
-| [raw-taps-on-499-machines](raw-taps-on-499-machines.md) | Machines that start together drowned the ledger | Stands |
+| [raw-taps-on-499-machines](raw-taps-on-499-machines.md) | 499 machines run every job exactly, at a tenth of one machine's efficiency | Stands |
 | [hundreds-of-nodes](hundreds-of-nodes.md) | Counts among 512 simulated machines, and 1,000 nodes on one | Stands |
 | [beside-the-start-on-16-machines](beside-the-start-on-16-machines.md) | Cold fits and refreshes, in turns with the last release | Stands |
 | [checked-promises](checked-promises.md) | Each promise, and the test that checks it | Stands |

@@ -8,12 +8,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
-| [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
-| [A ledger of three survives no further fault during `cluster replace`](a-fault-during-a-replacement-stops-a-ledger-of-three.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
-| [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
-| [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
 
@@ -41,6 +37,12 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
+| [A ledger of three survives no further fault during `cluster replace`](a-fault-during-a-replacement-stops-a-ledger-of-three.md) |  |
+| [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |
+| [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
+| [A folder's name outlived its rider's erasure](a-folders-name-outlived-an-erasure.md) |  |
+| [On one block, a dense table's Poisson fit drifted downhill](one-block-drifted-on-dense-tables.md) |  |
 | [A backup beside an add restored a dataset without its files](a-backup-beside-an-add-lost-the-dataset.md) | upkeep-1a, upkeep-1b, upkeep-2 |
 | [A backup of a bare mount point replaced the good one](a-backup-of-a-bare-folder-replaced-the-good-one.md) |  |
 | [Old data under a bare mount point could replace the good backup](a-bare-mount-point-replaced-the-backup.md) | cluster 12 |
