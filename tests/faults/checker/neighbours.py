@@ -1,6 +1,7 @@
 """Jobs side by side: a machine's failure concerns those that use it, and all of them use the leader's."""
 
 import itertools
+import math
 from collections import defaultdict
 
 RULE = "a failure disturbs only the jobs that used the machine"
@@ -12,10 +13,16 @@ def check(record, ledger, findings):
     used = defaultdict(set)
     for event in record["opened"]:
         used[event["job"], event["epoch"]].add(event["machine"])
+    first_work = {}
+    for event in sorted(record["work"], key=lambda each: each["t"]):
+        first_work.setdefault((event["job"], event["epoch"]), event["t"])
 
     def misses(fault, revision):
         """Of a fault that silences nobody, such as a cut, the record does not say whom it concerns."""
-        needed = used[revision["job"], revision["epoch"]] | {machine_of[revision["coordinator"]]}
+        job, epoch = revision["job"], revision["epoch"]
+        needed = used[job, epoch] | {machine_of[revision["coordinator"]]}
+        if _start(fault) < first_work.get((job, epoch), math.inf):  # The last epoch's workers train on.
+            needed |= used[job, epoch - 1]
         return fault.get("silent") and not needed & {machine_of.get(node) for node in fault["silent"]}
 
     for fault in record["fault"]:
