@@ -11,7 +11,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [the-kernel-and-the-export](the-kernel-and-the-export.md) | bfloat16 tables, a narrowed last refit, and last week's private rows | Stands |
-| [a-search-that-comes-to-rest](a-search-that-comes-to-rest.md) | Ending a search early | Stands |
+| [a-search-that-comes-to-rest](a-search-that-comes-to-rest.md) | Ending a search early | Taken out again; it cost up to 1.4% of the fit |
 | [unknown-cells](unknown-cells.md) | Weights, filling in for outages, and fitting only the given cells | Stands |
 | [the-weekly-phases](the-weekly-phases.md) | Looks, estimated passes, a refit that scores, and rows without zeros | Stands; adds to last-refit |
 | [a-quicker-refresh](a-quicker-refresh.md) | Events opened as keys, estimated passes in cold fits, and what holds the refresh | Stands; its aim is missed |

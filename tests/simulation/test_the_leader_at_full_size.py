@@ -165,7 +165,7 @@ def test_an_add_an_erasure_and_the_start_of_a_fit(world, empty, plant):
         assert erased == sum(row.rider == RIDER for row in first_rows + second_rows) > 0
         assert_bounded()
         await taps.fit()
-        await world.when(lambda _: len(opened) == len(world.places) and plans)
+        await world.when(lambda _: len(opened) == len(world.places) - 1 and plans)  # All but the leader
         assert len(await world.control.nodes()) == len(world.places)
         assert_bounded()
 
