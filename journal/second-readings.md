@@ -41,6 +41,7 @@ The simulator could meet neither: its controller gathers with whole periods and 
 | `test_dataset_sums.py`, `test_keys.py`, `test_unled_datasets.py`, `test_late_stalls.py`, `test_ledger_waits.py` | They strike the requests that took the old ones' place, with the same limits. |
 | `test_upgrading.py`, `upgrade/test_clusters.py`, `test_results.py`, `test_docs.py` | They follow two breaks: the first release's unfinished fits begin again, and verification in parts is gone. Nothing keeps a restarted fit from ending above its earlier loss. |
 | `test_range_assignment.py`: more failures before an assignment is given up | The test is of this round, and follows a changed rule. It now also demands that the first three do not. |
+| `test_the_leader_at_full_size.py` waits for all nodes but the leader | A large cluster's leader gets no block. The bounds are the same. |
 | `recorded_node.py` never puts an assignment off when ranges are tested | The story needs its assignment. Putting one off is tested only in the simulator. |
 | Tests that fit on the defaults, such as `test_nothing_is_left.py` and the statistical ones | They judge what a user gets, which is now one block. |
 
@@ -55,5 +56,7 @@ No fault was found in `handover.py`. The last entry is committed only while a ma
 The new rule that the center holds each block's counts once failed by chance, in one of three runs of a test with three kills. Two blocks that were lost together had shared their counts by their sizes, with an error of 97 in 36,053, and only one had exchanged since. That is the design, and the fit cannot converge meanwhile. Until every block has exchanged in such an epoch, the rule now allows half a block's share, which still catches a block that is doubled or left out. From then on it allows a thousandth, as before.
 
 The rule that a failure disturbs only the jobs that used the machine failed once in six runs. A worker was killed in the 20 ms in which a planned epoch opened its nodes, so the record did not count its machine as used. Until an epoch's first work, the machines of the epoch before now count too, since its workers train on there.
+
+The planted bug `NoRefit` once went uncaught. The killed node returned, and a third epoch began before the second had taken a step with the unfitted rows. The checker forgot them then. It now carries them into the next epoch, unless ranges have been assigned.
 
 `test_takeover.py::test_a_job_that_holds_up_no_other_does_not_rest` has a period of 30 s for 3 s. Steps now outlive failures and count as progress, so the old story never reached ten fruitless epochs. Its limits are the same, and it fails if the job is made to rest.

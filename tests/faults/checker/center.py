@@ -156,6 +156,9 @@ class Replay:
         begun = [differing(rows) for rows, sequences in states if sequences.items() < self._sequences.items()]
         found += [shards for shards in begun if found and not shards & shared]
         self._unfitted = min(found, key=len, default=set())
+        for other in earlier:  # Rows that an epoch has left unfitted are still so in the next.
+            if self.first_step in other.history and not (self._cut or other._cut):
+                self._unfitted |= (other._unfitted & self.rows.keys()) - differing(state(other)[0])
         if self.goes_on:  # Nobody has read the rows of a block that was never let in.
             self.rows = next((rows for rows, own in states[::-1] if own == self._sequences), {}) | self.rows
 
