@@ -44,7 +44,7 @@ Each rule holds for each job by itself. The long form runs several at once.
 
 ## Datasets
 
-`a_dataset_outlives_a_fault_at_each_change` checks D1 to D4 on real machines with etcd. The long form has no datasets. In the simulator, `checkers/changes.py` and `checkers/datasets.py` judge every story, and each seed of `--datasets`.
+`a_dataset_outlives_a_fault_at_each_change` checks D1 to D4 on real machines with etcd. So does the long form with `--datasets`, but it never sends a `refresh`. In the simulator, `checkers/changes.py` and `checkers/datasets.py` judge every story, and each seed of `--datasets`.
 Datasets in zones, on really full disks and after `resume --lose-history` met real processes only in [single runs](../journal/bugs/a-datasets-operator-was-misled.md#what-was-run).
 
 | Promise | Check |
@@ -55,6 +55,7 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | D3: the tensor is that of the files | cli `adds_in_any_order_give_duckdbs_tensor`; every simulated fit's blocks, against a plain list of rows |
 | D4: what is dropped, erased or deleted leaves every disk | Simulation `erase_while_a_machine_is_away`, `an_erasure_is_pending_on...`, `a_deleted_dataset_leaves_a_machine...`; cli `no_stored_file_spells_out_an_erased_rider` |
 | ... and no add brings it back | Simulation `change_it_in_every_way`, `an_erasure_that_later_adds_forget` |
+| A refresh publishes no result before its add is confirmed, and is safe to repeat | Simulated: `test_refresh.py`. Real processes met faults in each phase only in [single runs](#a-model-run-check-of-the-refresh-the-job-service-and-late-blocks). |
 | Repair, scrubbing, `drain` and `forget` cover datasets; new machines take their share gently | Simulated: `test_dataset_upkeep.py`. What moving costs a large fit is **not checked**. |
 | Whole weeks can be dropped from full disks, and so can a week that is lost | Simulated: `drop_from_full_disks`, `drop_a_lost_week_behind_a_stalled_add` |
 | Backup and restore work as printed, and say that later erasures are undone | `tests/cluster/test_dataset_backups.py`; simulation `a_machine_that_starts_long_after_a_restore...` |
@@ -166,11 +167,10 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | A cancelled job can be exported and restarted | `each_loss_and_method_recovers...`; the long form |
 | An interrupted client leaves a standing cluster's job running, and removes a cluster of its own | cli `ctrl_c_says_how_to_reattach...`, `a_stopped_fit_leaves_no_process_or_file` |
 | `verify` catches a wrong figure or other input | client `a_wrong_figure_is_caught`, `other_input_is_caught` |
-| Verifying in parts gives the same figures, or names those that it cannot | client `parts_add_up_to_every_figure`, `a_null_loss_that_needs_the_entries...`, `a_poisson_loss_is_exact_although...`; `tests/cli/test_parts.py` |
-| ... and refuses a file counted twice or never, another result's part, and cells that it cannot sum | client `each_file_must_be_counted_once`, `a_part_that_is_not_this_results...`, `other_losses_are_refused_when...` |
+| The nodes verify files that the client lacks, and every figure is exact | cli `test_verify_on_nodes.py`; simulation `test_verified_ranges.py` |
 | An open result never mixes with its replacement | client `an_open_result_never_mixes...` |
 | Anything stored in an unknown format is refused | client `damage_is_named`; cluster `a_damaged_cluster_is_explained`, `test_formats.py` |
-| What an earlier release stored opens, and its documented commands run | `tests/upgrade/`; tensor `stored_blocks_come_back_the_same...`; model `a_memory_of_the_first_format_resumes` |
+| What an earlier release stored opens, and its documented commands run | `tests/upgrade/`; tensor `stored_blocks_come_back_the_same...` |
 | `delete` reaches every node, also one that returns later | "a deleted job is gone", "a deleted job leaves no file" |
 | A result appears whole or not at all, and overwrites nothing unasked | Every failed export must leave no folder; `tests/client/test_staging.py`. A client's power loss is **not checked**. |
 | A killed client leaves a whole result in place and no hidden folder | cli `a_killed_export_leaves_a_whole_result...`; client `test_scratch.py` |
@@ -209,3 +209,33 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | etcd releases that cannot serve are refused | cluster `etcd_releases_that_cannot_serve...`. An upgrade that fails keeps its data: `an_upgrade_that_cannot_run...`. Releases after 3.4 are **not checked** by running them. |
 | Replacing the keys keeps the jobs | `replacing_the_keys_keeps_the_jobs...` |
 | The systemd units; `--listen` behind NAT; the 2 MB limit on a node's log | **Not checked** |
+
+## A model-run check of the refresh, the job service and late blocks
+
+A model that wrote none of these changes recorded what real clients sent and got while nodes failed. The clusters had three etcd members and 4 to 8 machines, in network namespaces on one host, with default settings. The code was that of `313c691b` to `22b6db0b`. Only the last two rows below use the project's own tools. The others used scripts that are not in the repository, and worked each answer out again from the generated rows.
+
+The host's 32 cores had a load of 60 to 140 from other work. So no time here says anything about speed.
+
+| Promises | What ran | Checked | Broken |
+|---|---|---|---|
+| An accepted job is never lost or run twice; answers are right; versions are in order | 7 crowds of 40 to 100 clients, beside adds and erasures. The leader, workers and all machines were killed, paused, cut off, emptied or given an old disk. | 849 results. In five crowds, half of the jobs were deleted and the list of jobs was compared. | One crowd missed its time limit (4 below) |
+| A stall shows within 5 s | The leader was paused or cut off under a crowd, or every machine was killed. | 378 waiting clients, of whom 375 saw it within 3.9 s. The other 3 were queued and saw none, and a new leader answered other clients after 2.7 s. | None |
+| Jobs go on while a ledger host is replaced | All three were replaced under a crowd: one running, one dead, and one with the command and the new host killed. The leader was killed after each. | 73 of those results | None |
+| A refresh is whole, is safe to repeat, and publishes nothing before its add | 87 refreshes of 100,000 to 4 million rows a week, with late rows and corrections. In 76 the client, the leader, a holder or all were killed or paused, in a drawn phase or just after the end. 25 ran beside an erasure or a second refresh. | 116 results, 13,812 looks at the dataset, 84 fits of counted cells and 16 runs of `verify` | A node did not return (5 below) |
+| P2 and P3 with late blocks | 5 keyed refreshes of 85 million taps at rank 32 on 8 machines, with 14 faults from the start of training on | Totals were exact, and `verify` agreed within 1.2e-9. Fits were 0.2814 to 0.2815, and 0.2813 in the week without faults. | None |
+| D1 to D4 | Two histories of four datasets under 31 faults. The first lacked `--reverts`, so 45 of its requests were refused. | 144 fits. After these and three series of refreshes, every disk was searched for erased labels, with its write-ahead log and etcd's files. | None |
+| All rules of the fault tests, with the default numbers of nodes | `FAULTS_FEW_NODES=1 python -m tests.faults --nodes 8 --machines 8 --analysts 6 --blocks 4 --datasets --seconds 200 --most-seconds 300 --gap 2 --stall-limit 5`, with `--seed 7301 --share 0 3`, and with `--seed 7302 --share 1 3 --rows` | 82,279 reads replayed, 381 losses recomputed and 88 stalls timed | None |
+| All rules of the simulator | 3,100 fresh seeds, with tiny jobs, refreshes, zones and uneven machines | | 3 seeds (1 below) |
+
+The last round came after the fixes, at `22b6db0b`, and is not in the table. The crowd's storm gave 111 right results, and 169 waiting clients saw each stall within 4.2 s. Eleven refreshes, nine of them with a fault and a rival, were exact, and the disks were clean after the erasures and deletions. Of 300 more seeds, one failed (6 below).
+
+No answer was wrong. These were the findings:
+
+1. **The leader's process ended** when a client had deleted a job in the ledger, and its request then reached the leader too. Seed 1200072238 showed it at `f2ab43e5`, and 1200074018 and 1200074122 at `3f8c5bf4`. `30e8b37e` mends it, and its one line makes all three pass on those commits.
+2. **A small fit without riders drifted for thousands of exchanges**, with no fault. A tiny job now has one block, and a lone block measured no noise. A table of 200 × 14 × 3 with 8 million taps took 940 to 2,622 exchanges, where two blocks took 8 to 198, and ended on a lower fit. Since `84429d0b` it takes 9 to 168. Our first guess, bfloat16 rows, was wrong.
+3. **After a failure, small jobs resumed one at a time**, each behind a write to the ledger. They showed `stalled` for 9 to 14 s after a node that came back within seconds, and one for 37 s across four leaders. `98a4d42c` writes them together. The host was too busy to show what that gains.
+4. **Open: a crowd gets little done under a fault every 8 to 15 s on a starved host.** In the worst run, 40 of 75 jobs had no result 100 s after the load ended. The nodes' logs show that all had converged about 30 s later. Its list lacked one job, probably since a client was ended between a deletion and its record; the script now records first. Soon afterwards, processes of these checks waited up to six times as long for a core as they ran. The same storm ended in time before and after, so it needs a quiet host.
+5. **Open: a paused node did not return, once.** At `7edea56a` a machine with a node and a ledger member was paused for 7 s in a refresh's search. Its node then logged nothing and sent no heartbeat for the two minutes that were watched. The jobs went on without it, and their answers were right. The cause is unknown, and the process was gone before its stack was read. It did not recur in 112 more such pauses, or in 3,000 of 4 ms.
+6. **Open: a record named a holder whose copy was not yet durable.** In seed 1200077014 at `22b6db0b`, a job ends on its best version. The new manifest names a fourth holder, whose slow disk has the file but has not synced it. The other three copies were durable, so P1 held. The holder seems to come from the nodes' lists of files. We did not try whether earlier code does the same.
+
+Not tried: a real loss of power under the write-ahead log, full disks during a refresh, a shuffle through relays with a slow one, folders that are named for riders, and damage to an earlier job's rows or to a file's stored sums.
