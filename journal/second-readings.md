@@ -60,3 +60,7 @@ The rule that a failure disturbs only the jobs that used the machine failed once
 The planted bug `NoRefit` once went uncaught. The killed node returned, and a third epoch began before the second had taken a step with the unfitted rows. The checker forgot them then. It now carries them into the next epoch, unless ranges have been assigned.
 
 `test_takeover.py::test_a_job_that_holds_up_no_other_does_not_rest` has a period of 30 s for 3 s. Steps now outlive failures and count as progress, so the old story never reached ten fruitless epochs. Its limits are the same, and it fails if the job is made to rest.
+
+## A search that rightly began again
+
+`test_deals.py` failed once by chance. Its three faults took all three holders of the search's model, so the next epoch searched again, as it may. A holder then returned, and the repair copied the model to that epoch's nodes, 70 ms after their trials had begun. The checker counted any copy that a node of the epoch ever stored. It now counts those that the node had when it joined.

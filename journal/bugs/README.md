@@ -9,6 +9,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
+| [A copy that is not yet synced can be counted](an-unsynced-copy-was-counted.md) |  |
+| [A paused node once never came back](a-paused-node-never-came-back.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |

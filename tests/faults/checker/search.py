@@ -40,14 +40,14 @@ def _check_unsaved(record, findings, clock_error_s):
 
 
 def _check_generations(record, ledger, findings):
-    """A search may begin again only if no node of its epoch ever stored one of its models."""
-    generations, opened, holders = defaultdict(set), defaultdict(set), defaultdict(set)
+    """A search may begin again only if no node had stored one of its models when it joined the epoch."""
+    generations, opened, holders = defaultdict(set), defaultdict(dict), defaultdict(list)
     for event in record["trial"]:
         generations[event["job"], event["epoch"], event["rank"]].add(event["generation"])
     for event in record["opened"]:
-        opened[event["job"], event["epoch"]].add(event["node"])
+        opened[event["job"], event["epoch"]].setdefault(event["node"], event["t"])
     for event in record["stored"]:
-        holders[event["name"]].add(event["node"])
+        holders[event["name"]].append((event["node"], event["t"]))
 
     ranks = ((e["job"], e["epoch"], e["rank"]) for e in sorted(record["trial"], key=lambda e: e["job"]))
     returned_to = {key[:2] for key, n in Counter(key for key, _ in itertools.groupby(ranks)).items() if n > 1}
@@ -55,7 +55,11 @@ def _check_generations(record, ledger, findings):
     for (job, epoch, rank), begun in generations.items():
         opening = ledger.opening(job, epoch)
         search = opening["searches"].get(rank, NOT_BEGUN)
-        is_lost = any(not holders[name] & opened[job, epoch] for name in search["models"])
+        joined = opened[job, epoch]
+        is_lost = any(
+            not any(at < joined.get(node, -math.inf) for node, at in holders[name])
+            for name in search["models"]
+        )
         goes_on = min(begun) >= search["generations"] and not search["done"]
         has_version = opening["latest"] and opening["latest"]["rank"] >= rank
         written = {each["generations"] for each in _searches(ledger, job, epoch, rank)}
