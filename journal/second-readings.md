@@ -64,3 +64,7 @@ The planted bug `NoRefit` once went uncaught. The killed node returned, and a th
 ## A search that rightly began again
 
 `test_deals.py` failed once by chance. Its three faults took all three holders of the search's model, so the next epoch searched again, as it may. A holder then returned, and the repair copied the model to that epoch's nodes, 70 ms after their trials had begun. The checker counted any copy that a node of the epoch ever stored. It now counts those that the node had when it joined.
+
+## A third reading
+
+Another model read these replacements. It found the rule on searches, the takeover and the rare meeting as strict as before, and three changes weaker. Two were tightened as it proposed: the test at full size names who opened a block, and the rule on neighbours excuses only a planned epoch whose predecessor trained. One is left. Until every block has exchanged after a failure, the new rule on the center's total misses a doubled block of under half the mean size, even if only one was lost.

@@ -129,8 +129,8 @@ def test_an_add_an_erasure_and_the_start_of_a_fit(world, empty, plant):
     (first, first_rows), (second, second_rows), *_ = taps.feed.files.items()
 
     @plant(node, "open_window")
-    async def open_window(*arguments):
-        opened.append(arguments[-1].block)
+    async def open_window(work, session, *arguments):
+        opened.append(session.host.me.id)
         await asyncio.Future()
 
     @plant(rebalancer, "plan")
@@ -165,7 +165,8 @@ def test_an_add_an_erasure_and_the_start_of_a_fit(world, empty, plant):
         assert erased == sum(row.rider == RIDER for row in first_rows + second_rows) > 0
         assert_bounded()
         await taps.fit()
-        await world.when(lambda _: len(opened) == len(world.places) - 1 and plans)  # All but the leader
+        await world.when(lambda _: len(opened) == len(world.places) - 1 and plans)
+        assert set(opened) == {place.id for place in world.places} - {world.leader.id}
         assert len(await world.control.nodes()) == len(world.places)
         assert_bounded()
 

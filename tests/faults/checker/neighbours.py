@@ -21,7 +21,9 @@ def check(record, ledger, findings):
         """Of a fault that silences nobody, such as a cut, the record does not say whom it concerns."""
         job, epoch = revision["job"], revision["epoch"]
         needed = used[job, epoch] | {machine_of[revision["coordinator"]]}
-        if _start(fault) < first_work.get((job, epoch), math.inf):  # The last epoch's workers train on.
+        first = next(each for each in ledger.histories[job] if each["epoch"] == epoch)
+        trains_on = first["state"] != "stalled" and (job, epoch - 1) in first_work  # As a planned epoch opens
+        if trains_on and _start(fault) < first_work.get((job, epoch), math.inf):
             needed |= used[job, epoch - 1]
         return fault.get("silent") and not needed & {machine_of.get(node) for node in fault["silent"]}
 
