@@ -12,6 +12,7 @@ def spread_cluster(folder, nodes):
     local.up(folder, nodes, entry=spread_node.ENTRY)
     with Cluster(folder) as cluster:
         try:
+            cluster.wait_for_nodes()
             yield cluster
         finally:
             cluster.down()
