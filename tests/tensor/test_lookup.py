@@ -2,7 +2,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from elastic_cp.client.results import lookup
+from elastic_cp.tensor import lookup
 from elastic_cp.tensor.labelling.labels import Labels
 
 
