@@ -84,8 +84,9 @@ class Weekly:
             )
         phases = [*self.phases_of_last_job(), f"export {result['seconds']['export']:.2f}"]
         self.show_spans()
-        with Cluster(self.cluster[1]) as cluster:
-            cluster.job(result["job"]).delete()
+        with Cluster(self.cluster[1]) as cluster:  # As the documented schedule does, it keeps the latest fit.
+            for earlier in cluster.jobs()[:-1] if name != "cold" else cluster.jobs()[-1:]:
+                cluster.job(earlier.job).delete()
         figures = {key: result[key] for key in ("fit", "nnz", "exchanges")}
         return {"seconds": round(seconds, 2), **figures, "phases": phases}
 
