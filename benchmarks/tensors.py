@@ -7,6 +7,9 @@ few-trips    riders with three or four entries each, so that the factors outweig
 three-large  three large modes and no small one
 wide-three   the same with 25 entries a user, so that the factors outweigh the tensor
 wide-two     two such modes, and the hour of the day
+skewed-three three large modes whose labels' counts follow Zipf's law, with 96 patterns in 12 families
+skewed-four  the same with a fourth, small mode, as in mail: sender, receiver, word and day
+routes       card, route and hour, where a route is a pair of stations and most routes are rare
 long-last    a stand-in whose long mode is the last
 heavy-label  a stand-in in which rider 0 holds a tenth of the entries
 signed       real values of both signs, for the Gaussian loss
@@ -16,7 +19,7 @@ positive     no absent cell, and gamma noise, for the gamma and Rayleigh losses
 taps         one row a tap, in time order, with text cards, station names and timestamps
 next-week    the week after `elastic-cp generate` with the same sizes and seed: a tenth of the riders are new
 
-`--rows` is approximate. The first eleven kinds are built in memory, at about 100 bytes a row.
+`--rows` is approximate. The kinds down to `positive` are built in memory, at about 100 bytes a row.
 """
 
 import argparse
@@ -142,6 +145,51 @@ def tagging(rows: int, seed: int, sizes: dict[str, int], topics: int = 48) -> Te
     return summed(modes)
 
 
+def skewed_three(rows: int, seed: int) -> Tensor:
+    return skewed(rows, seed, {"subject": rows // 100, "verb": rows // 330, "object": rows // 270})
+
+
+def skewed_four(rows: int, seed: int) -> Tensor:
+    sizes = {"sender": rows // 200, "receiver": rows // 250, "word": rows // 150, "day": 365}
+    return skewed(rows, seed, sizes, power=1.0)
+
+
+def skewed(rows: int, seed: int, sizes: dict[str, int], power: float = 0.85) -> Tensor:
+    """A label belongs to one pattern, is shared with its family, and turns up anywhere now and then."""
+    rng, families, siblings = np.random.default_rng(seed), 12, 8
+    patterns = families * siblings
+    strengths = rng.permutation(np.arange(1, patterns + 1) ** -0.7)
+    counts, modes = rng.multinomial(rows, strengths / strengths.sum()), {}
+    for name, wanted in sizes.items():
+        size = max(2, wanted)
+        popularity, home = (
+            rng.permutation(np.arange(3, size + 3) ** -power),
+            rng.integers(patterns, size=size),
+        )
+        drawn = []
+        for pattern, count in enumerate(counts):
+            affinity = 0.003 + 0.05 * (home // siblings == pattern // siblings) + (home == pattern)
+            weights = popularity * affinity * rng.gamma(1, 1, size)
+            drawn.append(
+                rng.permutation(np.repeat(np.arange(size), rng.multinomial(count, weights / weights.sum())))
+            )
+        modes[name] = np.concatenate(drawn)
+    return summed(modes)
+
+
+def routes(rows: int, seed: int) -> Tensor:
+    """The commuters' taps, each with the station of the rider's next one. The network grows with `rows`."""
+    stations = max(20, int(rows**0.5 / 8))
+    taps = commuters(rows * 8 // 5, seed, stations)
+    rider, station, hour = (np.repeat(taps.modes[name], taps.values) for name in ("rider", "station", "hour"))
+    order = np.lexsort((hour, rider))
+    here, there = order[:-1], order[1:]
+    is_trip = (rider[here] == rider[there]) & (station[here] != station[there])
+    here, there = here[is_trip], there[is_trip]
+    route = np.unique(station[here] * np.int64(stations) + station[there], return_inverse=True)[1]
+    return summed({"card": rider[here], "route": route, "hour": hour[here]})
+
+
 def long_last(rows: int, seed: int) -> Tensor:
     week = stand_in_days(rows // ENTRIES_A_RIDER, 1200, seed + 1, range(DAYS))
     return Tensor({name: week[name] for name in ("hour", "fare", "station", "rider")}, week["count"])
@@ -209,6 +257,9 @@ IN_MEMORY = {
     "three-large": three_large,
     "wide-three": wide_three,
     "wide-two": wide_two,
+    "skewed-three": skewed_three,
+    "skewed-four": skewed_four,
+    "routes": routes,
     "long-last": long_last,
     "heavy-label": heavy_label,
     "signed": signed,
@@ -273,7 +324,7 @@ def main() -> None:
     if not 1000 <= args.rows <= 100_000_000:
         parser.error("--rows must be from 1,000 to 100,000,000")
     if (args.csv and args.kind != "taps") or (args.npz and args.kind not in IN_MEMORY):
-        parser.error("--csv is for taps, and --npz for the first eleven kinds")
+        parser.error("--csv is for taps, and --npz for the kinds down to positive")
     args.folder.mkdir(parents=True, exist_ok=True)
     if any(args.folder.iterdir()):
         parser.error(f"{args.folder} is not empty")

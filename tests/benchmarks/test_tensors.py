@@ -12,7 +12,11 @@ def test_each_kind_is_written_whole_near_its_size_without_repeats(tmp_path, kind
     tensor = tensors.IN_MEMORY[kind](300_000, 0)
     tensors.write_tensor(tensor, tmp_path)
     table = pq.read_table(tmp_path)
-    assert len(table) == len(tensor.values) == pytest.approx(300_000, rel=0.1)
+    assert (
+        len(table)
+        == len(tensor.values)
+        == pytest.approx(300_000, rel=0.35 if kind.startswith(("skewed", "routes")) else 0.1)
+    )
     assert len(table.group_by(list(tensor.modes)).aggregate([])) == len(table)
     if kind == "heavy-label":
         assert np.mean(tensor.modes["rider"] == 0) == pytest.approx(0.1, abs=0.005)
