@@ -23,6 +23,7 @@ LAYERS = [
     "protocol",
     "cluster",
     "client",
+    "gateway",
     "cli",
 ]
 MODULES = {

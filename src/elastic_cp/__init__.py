@@ -32,7 +32,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.status import JobFailed, Status
     from elastic_cp.client.tables import Coordinates
     from elastic_cp.client.verify.verification import Verification
-    from elastic_cp.errors import Busy, LargeDrop, Stalled
+    from elastic_cp.errors import Busy, Forbidden, LargeDrop, Stalled
     from elastic_cp.synthetic.generate import generate
     from elastic_cp.synthetic.raw import generate_raw
 
@@ -51,6 +51,7 @@ _HOMES = {
     "Result": "client.api.result",
     "Stalled": "errors",
     "Busy": "errors",
+    "Forbidden": "errors",
     "Status": "client.status",
     "Verification": "client.verify.verification",
     "assign": "client.api.assignments",
@@ -80,6 +81,7 @@ __all__ = [
     "Dataset",
     "DaysLeftOut",
     "ElasticError",
+    "Forbidden",
     "InputError",
     "Job",
     "JobFailed",

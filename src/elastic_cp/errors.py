@@ -16,6 +16,10 @@ class InputError(ElasticError):
     """Bad input or usage. The message names the file, the place and the cause, where there is one."""
 
 
+class Forbidden(InputError):
+    """A gateway's token does not allow this. Nothing was changed."""
+
+
 class LargeDrop(InputError):
     """A drop that takes most of a dataset, and was not confirmed."""
 

@@ -10,6 +10,7 @@ from aiohttp.test_utils import TestClient, TestServer
 
 from elastic_cp import Cluster
 from elastic_cp.client.monitor import dashboard
+from elastic_cp.gateway import server
 from elastic_cp.protocol.access import control
 from tests.cli.running import ENDLESS, TAP_MODES
 from tests.cluster.machines import Machines
@@ -18,8 +19,8 @@ from tests.cluster.waiting import eventually
 
 def get(cluster, path):
     async def ask():
-        async with TestClient(TestServer(dashboard.application(cluster))) as client:
-            response = await client.get(path, params={"token": dashboard.token_for(cluster.config)})
+        async with TestClient(TestServer(server.dashboard(cluster))) as client:
+            response = await client.get(path, params={"token": server.token_for(cluster.config)})
             assert response.status == 200
             return await response.text()
 
@@ -71,8 +72,8 @@ def test_a_scrape_is_answered_while_the_cluster_keeps_the_dashboard_waiting(tmp_
     answered = threading.Event()
 
     async def scrape(cluster):
-        async with TestClient(TestServer(dashboard.application(cluster))) as client:
-            response = await client.get("/metrics", params={"token": dashboard.token_for(cluster.config)})
+        async with TestClient(TestServer(server.dashboard(cluster))) as client:
+            response = await client.get("/metrics", params={"token": server.token_for(cluster.config)})
             answered.set()
             return await response.text()
 

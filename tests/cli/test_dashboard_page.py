@@ -9,9 +9,10 @@ import re
 from aiohttp.test_utils import TestClient, TestServer
 from msgspec.structs import replace
 
-from elastic_cp.client.monitor.dashboard import Detail, application, take_snapshot, token_for
+from elastic_cp.client.monitor.dashboard import Detail, take_snapshot
 from elastic_cp.client.pages.html_pages import render
 from elastic_cp.client.results.summary import Event
+from elastic_cp.gateway.server import dashboard, token_for
 from tests.cli.running import ENDLESS
 from tests.cli.test_later_input import week
 from tests.tensor.reading_support import write
@@ -93,7 +94,7 @@ def test_a_fit_has_as_long_left_as_the_last_like_it_took(cluster, tmp_path, monk
 
 def test_the_policy_admits_the_script_that_renews_the_page_and_no_other(cluster):
     async def served():
-        async with TestClient(TestServer(application(cluster))) as client:
+        async with TestClient(TestServer(dashboard(cluster))) as client:
             answer = await client.get("/", params={"token": token_for(cluster.config)})
             return answer.headers["Content-Security-Policy"], await answer.text()
 

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import Cluster, InputError, anomalies, fit, inspect, verify
-from elastic_cp.client.monitor import dashboard
+from elastic_cp.gateway.server import tls_for
 from tests.cli.running import COMMAND, MODES, run, run_json, taps
 from tests.cli.sites import three_machines
 from tests.cluster.waiting import eventually
@@ -45,7 +45,7 @@ def test_a_dataset_takes_uploads_tables_and_the_nodes_own_files(site, taps_csv):
 def test_the_dashboard_speaks_tls_when_it_has_a_certificate(site, tmp_path):
     with Cluster(site[0]) as cluster:
         config = cluster.config
-    assert dashboard.tls_for(config, None, on_loopback=False) is not None
+    assert tls_for(config, None, on_loopback=False) is not None
     (tmp_path / "both.pem").write_bytes(
         config.keys.certificate.read_bytes() + config.keys.private_key.read_bytes()
     )
@@ -66,7 +66,7 @@ def test_the_dashboard_speaks_tls_when_it_has_a_certificate(site, tmp_path):
 
 def test_a_local_cluster_has_no_dashboard_off_loopback_without_a_certificate(cluster):
     with pytest.raises(InputError, match="TLS"):
-        dashboard.tls_for(cluster.config, None, on_loopback=False)
+        tls_for(cluster.config, None, on_loopback=False)
 
 
 def test_a_machine_is_drained_stopped_and_forgotten(site):

@@ -27,7 +27,7 @@ def expected(
     where: later_input.Where = None,
     multiline: later_input.Multiline = False,
     count_rows: later_input.CountRows = False,
-    cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read --beside.")] = None,
+    cluster: Annotated[str | None, Option(help="Have this cluster's nodes read --beside.")] = None,
     as_json: p.Json = False,
 ) -> None:
     """Write what the model expects in each cell of some modes, as if every cell had been observed."""
@@ -66,7 +66,7 @@ def score(
         float | None, Option(metavar="SECONDS", help="Stop fitting it after this long.")
     ] = None,
     nodes: Annotated[int | None, Option(help="Of the local cluster.")] = None,
-    cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
+    cluster: Annotated[str | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     upload: p.Upload = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,
@@ -116,7 +116,7 @@ def changes(
         bool, Option("--read-alike", help="INPUT has the result's kinds of rows, whatever its filters.")
     ] = False,
     nodes: Annotated[int | None, Option(help="Of the local cluster that reads INPUT.")] = None,
-    cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
+    cluster: Annotated[str | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
     upload: p.Upload = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,

@@ -1,7 +1,6 @@
 """The command that says which components each label follows."""
 
 import warnings
-from pathlib import Path
 from typing import Annotated
 
 import elastic_cp
@@ -31,7 +30,7 @@ def assign(
     count_rows: later_input.CountRows = False,
     nodes: Annotated[int | None, Option(help="Of the local cluster that fits INPUT.")] = None,
     memory: Memory = None,
-    cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
+    cluster: Annotated[str | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     upload: p.Upload = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     as_json: p.Json = False,

@@ -111,7 +111,7 @@ def init(
 
 
 def declare(
-    cluster: p.ClusterPath,
+    cluster: p.ClusterFile,
     data_folder: DataFolders = None,
     local_folder: LocalFolders = None,
     on: On = None,
@@ -168,7 +168,7 @@ def forget(
 
 
 def resume(
-    cluster: p.ClusterPath,
+    cluster: p.ClusterFile,
     lose_history: Annotated[
         bool,
         Option(
@@ -188,7 +188,7 @@ def resume(
 def replace(
     old: Annotated[str, Argument(metavar="OLD", help="A ledger host, running or gone.")],
     new: Annotated[str, Argument(metavar="NEW[:PORT]", help="The host that takes its place.")],
-    cluster: p.ClusterPath,
+    cluster: p.ClusterFile,
     timeout: Annotated[float, Option(min=0, metavar="SECONDS", help="For the new host to serve.")] = 600,
 ) -> None:
     """Replace a ledger host by one with another name, while jobs run."""
@@ -201,7 +201,7 @@ def replace(
 
 
 def node(
-    cluster: p.ClusterPath,
+    cluster: p.ClusterFile,
     data_dir: Annotated[Path, Option(help="Where this machine's nodes keep their files.")],
     nodes: Annotated[int | None, Option(help="Default: one a core, as far as memory goes.")] = None,
     memory: Memory = None,
@@ -234,18 +234,3 @@ def node(
         grace_s=grace,
     )
     run_machine(ClusterConfig.load(cluster), data_dir, options)
-
-
-def dashboard(
-    cluster: p.ClusterPath,
-    listen: Annotated[str, Option(help="The address to listen on. Off loopback it uses TLS.")] = "127.0.0.1",
-    port: Annotated[int, Option(min=0, max=65535, help="0 picks a free one.")] = 7390,
-    certificate: Annotated[
-        Path | None, Option(help="A PEM file with a certificate and its key. Default: the cluster's own.")
-    ] = None,
-) -> None:
-    """Serve a live, read-only status page and Prometheus metrics, to holders of its token."""
-    from elastic_cp.client.monitor.dashboard import serve
-
-    with elastic_cp.Cluster(cluster) as connected:
-        serve(connected, listen, port, certificate, announce=answer)

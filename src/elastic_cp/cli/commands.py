@@ -62,6 +62,10 @@ CLUSTER = Group(
         }
     },
 )
+TOKEN = Group(
+    "Say who may use the cluster through a gateway.",
+    {"Commands": {"add": "gateway.add_token", "list": "gateway.list_tokens", "revoke": "gateway.revoke"}},
+)
 ALL = Group(
     "Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster.",
     {
@@ -100,7 +104,9 @@ ALL = Group(
         },
         "Clusters": {
             "node": "clusters.node",
-            "dashboard": "clusters.dashboard",
+            "serve": "gateway.serve",
+            "token": TOKEN,
+            "dashboard": "gateway.dashboard",
             "cluster": CLUSTER,
         },
     },

@@ -29,7 +29,7 @@ def fit(
         int | None, Option(help="Of the local cluster. Default: suited to the input and the machine.")
     ] = None,
     memory: Memory = None,
-    cluster: Annotated[Path | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
+    cluster: Annotated[str | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
     warm_start: p.WarmStart = None,
     overwrite: p.Overwrite = False,
     upload: p.Upload = None,

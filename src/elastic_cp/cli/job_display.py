@@ -6,7 +6,6 @@ import os
 import shlex
 import time
 from collections.abc import Iterator, Mapping
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import elastic_cp
@@ -77,7 +76,7 @@ def value_line(column: str | None) -> str:
     return f"value: the column {column}" if column else "value: no column, so each row counts 1"
 
 
-def showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
+def showing_stalls(cluster: str) -> "elastic_cp.Cluster":
     """Connects. A silent ledger then shows also before there is any status."""
 
     @functools.cache  # Each reason is said once.
@@ -88,7 +87,7 @@ def showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
 
 
 @contextlib.contextmanager
-def watching(cluster: Path | None, *, fits: bool = True) -> Iterator[OnStatus]:
+def watching(cluster: str | None, *, fits: bool = True) -> Iterator[OnStatus]:
     """`cluster` is the standing cluster, where the job outlives this command."""
     began, time_left = time.monotonic(), TimeLeft()
     latest: Status | None = None
@@ -125,14 +124,14 @@ def _unnamed_cluster(status: Status) -> str:
 
 
 @contextlib.contextmanager
-def advising(cluster: Path | None, *, fits: bool = True) -> Iterator[list[str]]:
+def advising(cluster: str | None, *, fits: bool = True) -> Iterator[list[str]]:
     """After an interrupt or a stall, names the job that was last submitted, or added to the list."""
     with submissions.collected() as jobs:
         try:
             yield jobs
         except (KeyboardInterrupt, SystemExit, Stalled):
             if jobs and cluster:
-                which = f"{jobs[-1]} --cluster {shlex.quote(str(cluster))}"
+                which = f"{jobs[-1]} --cluster {shlex.quote(cluster)}"
                 export = f"  export:    elastic-cp export {which} --out DIR\n" if fits else ""
                 say(
                     f"Job {jobs[-1]} stays on the cluster.\n"

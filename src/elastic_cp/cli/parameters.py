@@ -12,7 +12,7 @@ from elastic_cp.client.options import Options
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Method
 
-CLUSTER_HELP = "A local cluster's folder, or a cluster file."
+CLUSTER_HELP = "A local cluster's folder, a cluster file, or a gateway's https://HOST:PORT."
 _DATED_BY_HELP = "The column that tells a row's date, where several have dates."
 
 Inputs = Annotated[
@@ -23,8 +23,11 @@ Inputs = Annotated[
 ]
 JobId = Annotated[str, Argument(metavar="JOB", help="The id that `submit` printed.")]
 ResultDir = Annotated[str, Argument(metavar="RESULT_DIR")]
-ClusterPath = Annotated[Path, Option("--cluster", envvar=CLUSTER_VARIABLE, help=CLUSTER_HELP)]
-DatasetCluster = Annotated[Path | None, Option("--cluster", help="Where the INPUT dataset:NAME is kept.")]
+ClusterPath = Annotated[str, Option("--cluster", envvar=CLUSTER_VARIABLE, help=CLUSTER_HELP)]
+ClusterFile = Annotated[
+    Path, Option("--cluster", envvar=CLUSTER_VARIABLE, help="A local cluster's folder, or a cluster file.")
+]
+DatasetCluster = Annotated[str | None, Option("--cluster", help="Where the INPUT dataset:NAME is kept.")]
 Rank = Annotated[
     str | None,
     Option(metavar="R[,R...]", help="The number of components, up to 256. Of several, the best predictor."),

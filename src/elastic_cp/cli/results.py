@@ -3,7 +3,6 @@
 import time
 import warnings
 from collections.abc import Collection
-from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import elastic_cp
@@ -51,7 +50,7 @@ def verify(
     result_dir: p.ResultDir,
     inputs: p.Inputs,
     cluster: Annotated[
-        Path | None, Option("--cluster", help="Its nodes read a dataset, or files that this machine lacks.")
+        str | None, Option("--cluster", help="Its nodes read a dataset, or files that this machine lacks.")
     ] = None,
     as_json: p.Json = False,
 ) -> None:
@@ -134,7 +133,7 @@ def anomalies(
     baseline: Annotated[
         list[str] | None, Option(metavar="RESULT", help="Another earlier week to judge against. Repeatable.")
     ] = None,
-    cluster: Annotated[Path | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
+    cluster: Annotated[str | None, Option(help="Have this cluster's nodes read INPUT.")] = None,
     since: later_input.Since = None,
     until: later_input.Until = None,
     closed: later_input.Closed = None,

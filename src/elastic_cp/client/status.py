@@ -42,7 +42,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The one that it reads, or has made."""
     change: str | None = None
     """`add`, `drop` or `erase`. Such a job fits nothing, so its rank, loss and method mean nothing."""
-    changed: dict[str, int] = {}
+    changed: dict[str, int | bool] = {}
     """What it did, once it has."""
     rank: int
     """Of that version, or else the first to be fitted."""

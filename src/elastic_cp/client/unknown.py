@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.client.tables import Coordinates, as_table
@@ -22,10 +23,7 @@ def read_unknown(given: Any, values: Mapping[str, Any], recorded: InputOptions |
     """`values` are the other options, checked. `recorded` are those of a result or a dataset."""
     if isinstance(given, Unknown):
         return given
-    if isinstance(given, list) and all(isinstance(row, Mapping) for row in given):
-        names = dict.fromkeys(name for row in given for name in row)
-        given = {name: [row.get(name) for row in given] for name in names}
-    given = given if isinstance(given, str | os.PathLike) else as_table(given)
+    given = given if isinstance(given, str | os.PathLike) else as_list_table(given)
     stated = InputOptions.for_new_job({name: values.get(name) for name in SPELLING})
     check_time_options(stated)
     if recorded is None:
@@ -42,6 +40,14 @@ def read_unknown(given: Any, values: Mapping[str, Any], recorded: InputOptions |
         with suppress(InputError):  # People keep such a list, and need not write it as the feed is written.
             return read_list(given, stated)
         raise error from None
+
+
+def as_list_table(given: Any) -> pa.Table:
+    """A short table may also be a list of its rows."""
+    if isinstance(given, list) and all(isinstance(row, Mapping) for row in given):
+        names = dict.fromkeys(name for row in given for name in row)
+        given = {name: [row.get(name) for row in given] for name in names}
+    return as_table(given)
 
 
 def given_cells(data: Any) -> Any:

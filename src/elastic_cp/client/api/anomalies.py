@@ -17,6 +17,7 @@ from elastic_cp.client.anomalies.other_modes import filters_against, to_be_summe
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
+from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_here, sum_on
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
@@ -38,6 +39,7 @@ class _NotHere(Exception):
     """The paths have no input of the result that can be read."""
 
 
+@forwarded()
 def anomalies(
     result: ResultFolder | Location,
     data: Any,

@@ -14,6 +14,7 @@ from elastic_cp import objects
 from elastic_cp.client.api import temporary_jobs
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fixed_result import FixedResult
+from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.input_names import cluster_of_dataset
@@ -25,6 +26,7 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.losses import loss_named
 
 
+@forwarded()
 def assign(
     result: Result | Location,
     data: Any = None,

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from elastic_cp.client.api import temporary_jobs
 from elastic_cp.client.api.cluster import Cluster, connected
+from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.load_export import loaded
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
@@ -35,6 +36,7 @@ _ONLY_LOADED_S = 1e-3
 """A time limit. A job sums its rows as it loads them, so a mode's labels need no fitting."""
 
 
+@forwarded(LISTED)
 def changes(
     result: Result | Location,
     data: Any = None,

@@ -1,5 +1,6 @@
 """A client's connection to a cluster."""
 
+import abc
 import contextlib
 import functools
 import getpass
@@ -20,6 +21,7 @@ from elastic_cp.client.api.bridge import Bridge, Errands
 from elastic_cp.client.api.datasets import Dataset, change_of_add, telling_large_drops
 from elastic_cp.client.api.fix_checks import modes_to_fix
 from elastic_cp.client.api.fixed_result import FixedResult, OnOpenDates
+from elastic_cp.client.api.forwarding import GatewayCluster
 from elastic_cp.client.api.job import Job, look_at_all, look_at_unended, look_up
 from elastic_cp.client.api.job_filters import FilterLabels
 from elastic_cp.client.api.machines import Machine, machines
@@ -34,8 +36,10 @@ from elastic_cp.client.options import (
     checked,
     checked_ranks,
     parse_age,
+    several,
     with_list_read,
 )
+from elastic_cp.client.remote.wire import is_address
 from elastic_cp.client.results.kept_sums import to_hand_on
 from elastic_cp.client.results.staging_folder import check_destination
 from elastic_cp.client.status import Node, OnStatus, Status, too_few_machines
@@ -47,7 +51,7 @@ from elastic_cp.cluster.processes.run_queue import ask_kernel
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, require_local
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.protocol.access import backups, datasets, machine_removal
+from elastic_cp.protocol.access import backups, datasets, machine_removal, tokens
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.erased_filter import without_erased
 from elastic_cp.protocol.access.overview import delete_ended
@@ -58,6 +62,7 @@ from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Spec, Timing
 from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.core.tokens import Role, Token
 from elastic_cp.resources import parse_memory
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input import manifests
@@ -93,13 +98,17 @@ def _user() -> str:
         return f"uid {os.getuid()}"
 
 
-class Cluster:
-    """Opened from a local cluster's folder or a cluster file. Closing it leaves the jobs running.
+class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
+    """Opened from a local cluster's folder, a cluster file or a gateway's address. Its jobs outlast it.
 
     While a call waits for a silent ledger or a second machine, `on_stall` is told so, on another thread.
     """
 
+    def __new__(cls, path: object = None, *_: object, on_stall: OnStall | None = None) -> Any:
+        return GatewayCluster(cls, str(path), on_stall) if is_address(path) else super().__new__(cls)
+
     def __init__(self, path: Location, *, on_stall: OnStall | None = None) -> None:
+        require_local(path)
         self.config = ClusterConfig.load(Path(path))
         with contextlib.ExitStack() as cleanup:
             bridge, connection = Bridge(), contextlib.AsyncExitStack()
@@ -412,6 +421,20 @@ class Cluster:
         """
         self._run(machine_removal.forget(self._control, name, lose_input=lose_input, lose_files=lose_files))
 
+    def add_token(
+        self, name: str, role: Role, *, private_labels: bool = False, public: Sequence[str] = ()
+    ) -> str:
+        """Returns a new secret for a gateway, which is never shown again. docs/gateway.md has the roles."""
+        return self._run(tokens.add(self._control, name, role, private_labels, several(public)))
+
+    def tokens(self) -> list[Token]:
+        """Oldest first."""
+        return self._run(self._control.ledger_registry.tokens())
+
+    def revoke_token(self, name: str) -> None:
+        """Every gateway refuses it within 5 s. Its jobs stay."""
+        self._run(tokens.revoke(self._control, name))
+
     def query(
         self,
         paths: list[str],
@@ -437,6 +460,9 @@ class Cluster:
             check_present(paths)  # The nodes see what the client does, so a typo can be refused now.
             return []
         return Comparison(control, self._run, paths).files_to_send(self.config)
+
+
+Cluster.register(GatewayCluster)
 
 
 def connected(cluster: Cluster | Location | None) -> contextlib.AbstractContextManager[Cluster]:

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.margins import later_reading, margin_of
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.options import Location, Options, Where, several
@@ -59,6 +60,7 @@ class _Axis(NamedTuple):
     """Each label's group."""
 
 
+@forwarded(EXPECTED)
 def expected(
     result: ResultFolder | Location,
     by: Sequence[str],

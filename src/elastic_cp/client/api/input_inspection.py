@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client import workers
 from elastic_cp.client.api.cluster_size import nodes_for, rows_in
+from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, checked
 from elastic_cp.client.results import privacy
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
 
 
+@forwarded()
 def inspect(
     data: Any, rank: int = 32, *, cluster: "Cluster | Location | None" = None, **options: Unpack[Options]
 ) -> Inspection:

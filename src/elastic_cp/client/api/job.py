@@ -75,10 +75,7 @@ class Job:
     def trace(self, out: Location) -> list[str]:
         """Writes the job's timeline as JSON that Perfetto opens. Returns the nodes that did not answer."""
         trace = self._run(job_trace.trace(self._control, self.id))
-        if (path := Path(out)).is_char_device() or path.is_fifo():
-            path.write_bytes(msgspec.json.encode(trace))
-        else:
-            write_whole(path, msgspec.json.encode(trace), _is_trace, "trace")
+        write_trace(out, msgspec.json.encode(trace))
         return list(trace["metadata"]["missing_nodes"])
 
     def wait(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Status:
@@ -264,6 +261,13 @@ class Job:
 
     def _status(self, record: JobRecord) -> Status:
         return self._run(status_of(self._control, record))
+
+
+def write_trace(out: Location, trace: bytes) -> None:
+    if (path := Path(out)).is_char_device() or path.is_fifo():
+        path.write_bytes(trace)
+    else:
+        write_whole(path, trace, _is_trace, "trace")
 
 
 def _is_trace(path: Path) -> bool:

@@ -11,6 +11,7 @@ from elastic_cp import objects
 from elastic_cp.client.api import temporary_jobs
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.fixed_result import OnOpenDates
+from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.input_names import cluster_of_dataset
@@ -47,6 +48,7 @@ class Score(msgspec.Struct, frozen=True, kw_only=True):
     converged: bool
 
 
+@forwarded()
 def score(
     result: Result | Location,
     data: Any,

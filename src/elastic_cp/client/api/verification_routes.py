@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 from msgspec.structs import replace
 
+from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import cluster_of_dataset, dataset_in, paths_in
 from elastic_cp.client.options import Location
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
     from elastic_cp.client.api.cluster import Cluster
 
 
+@forwarded()
 def verify(
     result: ResultFolder | Location,
     data: Any,

@@ -1,34 +1,24 @@
-"""The live status page and the Prometheus metrics. Read-only, and only for holders of the token."""
+"""What the live status page and the Prometheus metrics show."""
 
 import asyncio
-import base64
 import contextlib
 import functools
-import hashlib
-import hmac
-import ipaddress
 import math
-import socket
-import ssl
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from operator import attrgetter
-from pathlib import Path
 
-from aiohttp import web
 from msgspec.structs import replace
 
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.machines import Machine
-from elastic_cp.client.monitor.metrics import exposition, of_resources
-from elastic_cp.client.pages.html_pages import CONTENT_POLICY, Curve, fit_curve, render
+from elastic_cp.client.pages.html_pages import Curve, fit_curve
 from elastic_cp.client.results.summary import Event, without_paths
 from elastic_cp.client.status import Node, Status
 from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.client.wording import in_natural_order
-from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.records import SUCCEEDED, Timing
@@ -39,15 +29,6 @@ ANSWER_WITHIN_S = 9.0
 _ENDED_JOBS_SHOWN = 3
 _BAD_INPUT = "bad input; `elastic-cp status JOB` says where"
 """The real reason may quote a person's label, and the token must not give access to data."""
-_SCRIPT_HASH = base64.b64encode(hashlib.sha256(render("renew.js").encode()).digest()).decode()
-_POLICY = f"{CONTENT_POLICY}; script-src 'sha256-{_SCRIPT_HASH}'; connect-src 'self'"
-"""Only the script that renews the page may run. Reloading it instead would clear the reader's selection."""
-_HEADERS = {
-    "Cache-Control": "no-store",
-    "Content-Security-Policy": f"{_POLICY}; frame-ancestors 'none'",
-    "Referrer-Policy": "no-referrer",
-    "X-Content-Type-Options": "nosniff",
-}
 
 
 @dataclass(frozen=True)
@@ -114,11 +95,6 @@ class Snapshot:
     def queue(self) -> list[Status]:
         queued = [job for job in self.jobs if job.state == "queued"]
         return sorted(queued, key=lambda job: job.queue_place or len(queued))
-
-
-def token_for(config: ClusterConfig) -> str:
-    """Derived one way from the cluster's secret, so it opens the dashboard and nothing else."""
-    return hmac.new(config.secret, b"elastic-cp dashboard 1", "sha256").hexdigest()[:32]
 
 
 def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) -> Snapshot:
@@ -191,76 +167,17 @@ def _is_fresh(taken: asyncio.Future[Snapshot]) -> bool:
     return taken.exception() is None and 0 <= time.time() - taken.result().time < REFRESH_S / 2
 
 
-def application(cluster: Cluster) -> web.Application:
-    token = token_for(cluster.config).encode()
-    latest: asyncio.Future[Snapshot] | None = None
-    paces: dict[str, TimeLeft] = {}
+class Snapshots:
+    """One is shared by all viewers, so that their number does not load the ledger."""
 
-    async def snapshot() -> Snapshot:
-        """Shared by all viewers, so that their number does not load the ledger."""
-        nonlocal latest
-        if latest is None or (latest.done() and not _is_fresh(latest)):
-            latest = asyncio.ensure_future(asyncio.to_thread(take_snapshot, cluster, paces))
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster, self._paces = cluster, dict[str, TimeLeft]()
+        self._latest: asyncio.Future[Snapshot] | None = None
+
+    async def latest(self) -> Snapshot:
+        if self._latest is None or (self._latest.done() and not _is_fresh(self._latest)):
+            self._latest = asyncio.ensure_future(asyncio.to_thread(take_snapshot, self._cluster, self._paces))
         try:
-            return await asyncio.wait_for(asyncio.shield(latest), ANSWER_WITHIN_S)
+            return await asyncio.wait_for(asyncio.shield(self._latest), ANSWER_WITHIN_S)
         except TimeoutError:
             return Snapshot(time.time(), [], [], [], f"the cluster gave no answer in {ANSWER_WITHIN_S:g} s")
-
-    @web.middleware
-    async def guard(
-        request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
-    ) -> web.StreamResponse:
-        bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
-        offered = request.query.get("token") or bearer
-        if not hmac.compare_digest(offered.encode(errors="replace"), token):
-            raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"}, text="the token is needed\n")
-        response = await handler(request)
-        response.headers.update(_HEADERS)
-        return response
-
-    async def page(_: web.Request) -> web.Response:
-        text = render("dashboard.html", _POLICY, now=await snapshot(), refresh_s=REFRESH_S)
-        return web.Response(text=text, content_type="text/html")
-
-    async def metrics(_: web.Request) -> web.Response:
-        now = await snapshot()
-        text = exposition(now.jobs, now.nodes, reachable=now.trouble is None)
-        text += of_resources(now.machines, now.datasets, now.seconds_left, now.fits_left)
-        return web.Response(body=text.encode(), headers={"Content-Type": "text/plain; version=0.0.4"})
-
-    app = web.Application(middlewares=[guard])
-    app.add_routes([web.get("/", page), web.get("/metrics", metrics)])
-    return app
-
-
-def serve(
-    cluster: Cluster, listen: str, port: int, certificate: Path | None, announce: Callable[[str], None]
-) -> None:
-    """Runs until the process is interrupted."""
-    try:
-        family, _, _, _, address = socket.getaddrinfo(listen, port, type=socket.SOCK_STREAM)[0]
-        tls = tls_for(cluster.config, certificate, ipaddress.ip_address(address[0]).is_loopback)
-        listener = socket.create_server(address, family=family)
-    except OSError as error:
-        raise InputError(f"cannot listen on {listen}, port {port}: {error.strerror}") from error
-    host = f"[{listen}]" if ":" in listen else listen
-    url = f"{'https' if tls else 'http'}://{host}:{listener.getsockname()[1]}"
-    announce(f"page:    {url}/?token={token_for(cluster.config)}")
-    announce(f"metrics: {url}/metrics, with that token as a bearer token")
-    web.run_app(application(cluster), sock=listener, ssl_context=tls, access_log=None, print=None)
-
-
-def tls_for(config: ClusterConfig, certificate: Path | None, on_loopback: bool) -> ssl.SSLContext | None:
-    if certificate is None and on_loopback:
-        return None
-    if certificate is None and config.is_local:
-        raise InputError("off loopback the dashboard needs TLS; a local cluster needs --certificate for that")
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        if certificate:
-            context.load_cert_chain(certificate)
-        else:
-            context.load_cert_chain(config.keys.certificate, config.keys.private_key)
-    except OSError as error:
-        raise InputError(f"cannot use {certificate or config.keys.certificate}: {error}") from error
-    return context

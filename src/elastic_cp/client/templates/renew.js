@@ -4,6 +4,7 @@ async function renew() {
   let excuse = "text is selected";
   try {
     const answer = await fetch(location.href, { signal: AbortSignal.timeout(15000) });
+    if (answer.status === 401) return location.reload();
     const page = new DOMParser().parseFromString(await answer.text(), "text/html");
     for (const { id } of document.querySelectorAll("details[open]")) {
       page.getElementById(id)?.setAttribute("open", "");

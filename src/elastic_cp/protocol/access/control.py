@@ -76,6 +76,9 @@ UPLOAD_ENTRY_BYTES = 24
 
 
 class Control:
+    content_of: Callable[[InputFile], bytes] | None = None
+    """Reads a file to upload, if it does not lie at its path."""
+
     def __init__(
         self,
         network: Network,
@@ -150,7 +153,7 @@ class Control:
     async def _create(self, spec: Spec, *, uploading: bool) -> str:
         """Draws ids until one is this job's. Two of 200 in one second meet once in 800 times."""
         while True:
-            job = new_job_id(at := self.wall_clock())
+            job, at = self.draw_id()
             record = JobRecord(id=job, submitted_at=at, spec=spec, uploading=uploading)
             await self._until_the_ledger_answers()
             submissions.begun(job)
@@ -165,6 +168,10 @@ class Control:
                 raise Busy(
                     f"the cluster has as many unfinished jobs as it takes; {wait}", answer.retry_after_s
                 )
+
+    def draw_id(self) -> tuple[str, float]:
+        """With the time of its submission. A gateway has its own rule for this."""
+        return new_job_id(at := self.wall_clock()), at
 
     async def _until_the_ledger_answers(self) -> None:
         """So that its outage fails a submission before the job may come to run."""
@@ -369,7 +376,7 @@ class Control:
             await self._until_the_ledger_answers()
             return await self.nodes()
 
-        uploader = Uploader(job, self.network, nodes, self._stall_timeout_s, self.on_stall)
+        uploader = Uploader(job, self.network, nodes, self._stall_timeout_s, self.on_stall, self.content_of)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])
         warm = await uploader.send_warm_start(job, *warm_start, earlier_sums) if warm_start else None
         own = label_files.JobLists.of(spec, uploads=files)

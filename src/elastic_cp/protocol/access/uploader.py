@@ -64,7 +64,9 @@ class Uploader:
         nodes: Callable[[], Awaitable[list[NodeStatus]]],
         stall_timeout_s: float | None = None,
         on_stall: OnStall | None = None,
+        content_of: Callable[[InputFile], bytes] | None = None,
     ) -> None:
+        self._content_of = content_of or whole_content
         self._stall_timeout_s, self._on_stall = stall_timeout_s, on_stall
         self._network, self._ask_for_nodes = network, nodes
         self._nodes: list[NodeStatus] = []
@@ -75,7 +77,10 @@ class Uploader:
         self._start = zlib.crc32(job.encode())  # Or the first node would read every job's input.
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
-        name, data = f"{stored_format.upload_path(job)}/{index}-{Path(file.path).name}", whole_content(file)
+        name, data = (
+            f"{stored_format.upload_path(job)}/{index}-{Path(file.path).name}",
+            self._content_of(file),
+        )
         return Upload(file, name, await self._send(name, stored_format.as_array(data)))
 
     async def send_warm_start(

@@ -4,5 +4,6 @@ import secrets
 import time
 
 
-def new_job_id(submitted_at: float) -> str:
-    return f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{secrets.token_hex(3)}"
+def new_job_id(submitted_at: float, mark: str = "") -> str:
+    """It ends with the first hexadecimal digits of `mark`, or with random ones."""
+    return f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(submitted_at))}-{mark[:6] or secrets.token_hex(3)}"

@@ -32,6 +32,7 @@ from elastic_cp.protocol.core.ports import PRESENT, Entry, Ledger, LedgerUnavail
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster, Timing
 from elastic_cp.protocol.core.rollback import Rollback
 from elastic_cp.protocol.core.tasks import few_at_a_time, first, now
+from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.tensor.source import Schema
 
 T = TypeVar("T")
@@ -487,6 +488,13 @@ class Registry:
     async def update_files_kept(self, change: Callable[[FilesKept], FilesKept]) -> FilesKept:
         """`change` may be applied twice, so it must be idempotent."""
         return await self._swap("kept", FilesKept, lambda found: change(found or FilesKept()))
+
+    async def tokens(self) -> list[Token]:
+        return await self._read("tokens", list[Token]) or []
+
+    async def change_tokens(self, change: Callable[[list[Token]], list[Token]]) -> None:
+        """`change` may be applied twice, so it must be idempotent."""
+        await self._swap("tokens", list[Token], lambda found: change(found or []))
 
     async def folders(self) -> FolderRecord:
         return await self._read("folders", FolderRecord) or FolderRecord()

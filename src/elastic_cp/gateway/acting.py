@@ -1,0 +1,77 @@
+"""A gateway's connection to its cluster, as one call of one token uses it."""
+
+import hashlib
+import time
+from collections.abc import Sequence
+from datetime import timedelta
+from typing import Any
+
+from msgspec.structs import replace
+
+from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.options import parse_age
+from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.overview import delete_ended
+from elastic_cp.protocol.core.job_ids import new_job_id
+from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.tokens import Token
+from elastic_cp.tensor.input.files import whole_content
+from elastic_cp.tensor.source import InputFile
+
+
+def job_id(token: Token, submitted_at: float) -> str:
+    """Any gateway finds the same, so a repeated submission is known, and so is the token that made a job."""
+    mark = hashlib.sha256(f"{token.digest} {submitted_at!r}".encode()).hexdigest()
+    return new_job_id(submitted_at, mark)
+
+
+class _ActingControl(Control):
+    def __init__(self, shared: Control, token: Token, ticket: float | None, uploads: str) -> None:
+        vars(self).update(vars(shared))
+        self._token, self._uploads = token, uploads
+        self._tickets = [] if ticket is None else [ticket]
+        """Shared with copies, since only a call's first job gets it."""
+        self.content_of = lambda file: whole_content(replace(file, path=uploads + file.path))
+        self.notes: dict[str, str] = {}
+
+    def draw_id(self) -> tuple[str, float]:
+        at = self._tickets.pop() if self._tickets else time.time()
+        return job_id(self._token, at), at
+
+    async def submit(self, spec: Spec, uploads: Sequence[InputFile] = (), *more: Any, **named: Any) -> str:
+        for ticket in self._tickets[:]:
+            record = await self.registry.job(job_id(self._token, ticket))
+            if record and record.deleted:
+                self._tickets.clear()
+            elif record and record.submitted_at == ticket and not record.uploading:
+                self._tickets.clear()
+                return record.id
+        files = [replace(file, path=file.path.removeprefix(self._uploads)) for file in uploads]
+        return await super().submit(self._as_the_client_named(spec), files, *more, **named)
+
+    def _as_the_client_named(self, spec: Spec) -> Spec:
+        """A dataset knows its files by their paths."""
+        return replace(
+            spec,
+            inputs=tuple(path.removeprefix(self._uploads) for path in spec.inputs),
+            add=spec.add and self._as_the_client_named(spec.add),
+            submitter=self._token.name,
+            notes=spec.notes | self.notes if spec.change else spec.notes,
+        )
+
+
+class ActingCluster(Cluster):
+    """Its jobs are the token's, and have the client's paths for the files under `uploads`."""
+
+    _control: _ActingControl
+
+    def __init__(self, shared: Cluster, token: Token, ticket: float | None, uploads: str) -> None:
+        vars(self).update(vars(shared), _filter_labels=shared._filter_labels)
+        self._control, self._token = _ActingControl(shared._control, token, ticket, uploads), token
+
+    def note_table(self) -> None:
+        """The files that it adds to a dataset were a table in the client's memory."""
+        self._control.notes["from_memory"] = "yes"
+
+    def delete_older_than(self, age: timedelta | str, *, mine: bool = False) -> list[str]:
+        return self._run(delete_ended(self._control, parse_age(age), self._token.name if mine else None))

@@ -1,0 +1,330 @@
+"""The gateway's side of `wire.py`: it takes a call in, has a `Session` carry it out, and answers."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import secrets
+import shutil
+import time
+import traceback
+import warnings
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar, copy_context
+from pathlib import Path
+from typing import Any, TypeVar
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from elastic_cp import submissions
+from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.remote import wire
+from elastic_cp.client.remote.wire import Call, Event, Failure
+from elastic_cp.errors import Busy, ElasticError, Forbidden, InputError
+from elastic_cp.gateway import rules
+from elastic_cp.gateway.gate import MOST_CALLS, Audit, Gate, SignedOut, Throttled, Unavailable
+from elastic_cp.gateway.privacy import words_in
+from elastic_cp.gateway.session import Session
+from elastic_cp.protocol.core.datasets import PREFIX
+from elastic_cp.protocol.core.tokens import Token
+
+T = TypeVar("T")
+
+LONGEST_CALL_BYTES = 8 << 20
+"""Without its files."""
+MOST_FILES, MOST_UPLOADED_BYTES = 20_000, 16 << 30
+CLIENT_SILENCE_S = 60.0
+TICKET_LIFE_S, CLOCKS_APART_S = 86_400, 600
+_MOST_WAITING_EVENTS = 100
+_NAMED_IN_THE_AUDIT = ("id", "more", "age", "name", "role", "private_labels", "before", "week", "dry_run")
+"""Of a change. Other values may be labels."""
+
+_listener: ContextVar[Callable[[Event], None] | None] = ContextVar("listener", default=None)
+_log = logging.getLogger(__name__)
+
+
+class TooLarge(InputError):
+    pass
+
+
+class _Abandoned(BaseException):
+    """Ends a call's thread as an interrupt would, so its job goes on."""
+
+
+def tell_stall(reason: str) -> None:
+    """The `on_stall` of a gateway's cluster. It tells the client whose call waits."""
+    if listener := _listener.get():
+        listener(Event(stall=reason))
+
+
+def pass_on_warnings() -> None:
+    """`catch_warnings` cannot tell one thread's from another's."""
+
+    def show(message: Warning | str, category: type[Warning], *_: object, **__: object) -> None:
+        if (listener := _listener.get()) and issubclass(category, UserWarning):
+            listener(Event(warning=(category.__name__, str(message))))
+
+    warnings.showwarning = show
+    warnings.simplefilter("always", UserWarning)
+    warnings.simplefilter("ignore", RuntimeWarning)
+
+
+def status_of(error: ElasticError) -> int:
+    kinds = {SignedOut: 401, Forbidden: 403, TooLarge: 413, InputError: 400, Throttled: 429, Unavailable: 503}
+    return next((status for kind, status in kinds.items() if isinstance(error, kind)), 409)
+
+
+class Calls:
+    """`scratch` is this gateway's own folder, which goes when it ends."""
+
+    def __init__(self, cluster: Cluster, audit: Audit, scratch: Path) -> None:
+        self.gate = Gate(cluster.tokens)
+        self._cluster, self._audit, self._scratch = cluster, audit, scratch
+        self._threads = ThreadPoolExecutor(MOST_CALLS, "call")
+        self._uploading_bytes = 0
+
+    async def answer(self, request: web.Request) -> web.StreamResponse:
+        name, response = request.match_info["name"], web.StreamResponse()
+        response.content_type = "application/x-ndjson"
+        secret = request.headers.get("Authorization", "").removeprefix("Bearer ")
+
+        async def send(data: bytes) -> None:
+            async with asyncio.timeout(CLIENT_SILENCE_S):
+                await response.prepare(request)
+                await response.write(data)
+
+        try:
+            try:
+                token = await self.gate.holder(secret)
+                with self.gate.place(token), self.folder() as folder:
+                    await self._answer(request, secret, token, name, folder, send)
+            except ElasticError as error:
+                if not response.prepared:
+                    response.set_status(status_of(error))
+                    if isinstance(error, Busy):
+                        response.headers["Retry-After"] = f"{max(1, error.retry_after_s):.0f}"
+                elif isinstance(error, Unavailable):  # The client repeats a call that is cut off.
+                    return response
+                await send(wire.line_of(Event(error=Failure.of(error))))
+        except (ConnectionError, TimeoutError):
+            if request.transport:
+                request.transport.abort()
+        return response
+
+    async def _answer(
+        self,
+        request: web.Request,
+        secret: str,
+        token: Token,
+        name: str,
+        folder: Path,
+        send: Callable[[bytes], Awaitable[None]],
+    ) -> None:
+        call = await (body := _Body(request)).call()
+        if name == wire.HELLO:
+            hello = wire.Hello(token.name, token.role, token.sees_labels, time.time())
+            return await send(wire.line_of(Event(reply=wire.Reply("value", hello))))
+        await self._admit(request, token, name, call)
+        with self._room_for(call):
+            for file in call.files:
+                await self._receive(body, secret, file, folder)
+        events, uploads = asyncio.Queue[Event | None](), os.fsencode(folder / wire.UPLOADS)
+        with self.begun(request, token, name, call, folder, Session.run, events) as running:
+            running.add_done_callback(lambda _: events.put_nowait(None))
+            event: Event | None = Event()
+            while event:
+                try:
+                    event = await asyncio.wait_for(events.get(), wire.HEARTBEAT_S)
+                except TimeoutError:
+                    event = Event()
+                await self.gate.holder(secret)
+                if event:
+                    await send(wire.line_of(event).replace(uploads, b""))
+            reply, paths = running.result()
+        await send(wire.line_of(Event(reply=reply)).replace(uploads, b""))
+        for path in paths:
+            with path.open("rb") as source:
+                while chunk := source.read(wire.CHUNK_BYTES):
+                    try:
+                        await self.gate.holder(secret)
+                    except ElasticError:  # A message would pass for a part of the file.
+                        raise ConnectionAbortedError from None
+                    await send(chunk)
+
+    async def _admit(self, request: web.Request, token: Token, name: str, call: Call) -> None:
+        """Before any file is taken."""
+        try:
+            rules.admitted_arguments(token, rules.admit(token, name), call.arguments)
+            if call.files and not token.has_role("analyst"):
+                raise Forbidden("a viewer's token cannot send files")
+        except Forbidden:
+            entry = _entry(request, token, name, call) | {"outcome": "Forbidden"}
+            await asyncio.wrap_future(self._threads.submit(self._audit.record, entry))
+            raise
+
+    @contextlib.contextmanager
+    def folder(self) -> Iterator[Path]:
+        """For one call. It is made when it is first needed."""
+        folder = self._scratch / secrets.token_hex(8)
+        try:
+            yield folder
+        finally:
+            self._remove(folder)
+
+    def _remove(self, folder: Path) -> None:
+        if folder.exists():
+            self._threads.submit(shutil.rmtree, folder, ignore_errors=True)
+
+    @contextlib.contextmanager
+    def _room_for(self, call: Call) -> Iterator[None]:
+        size = sum(file.size for file in call.files)
+        if size > MOST_UPLOADED_BYTES or len(call.files) > MOST_FILES:
+            raise TooLarge(
+                f"a gateway takes up to {MOST_FILES:,} files and {MOST_UPLOADED_BYTES >> 30} GiB a call; an "
+                "operator can put more in a data folder, and say --no-upload"
+            )
+        if size and size > shutil.disk_usage(self._scratch).free // 2 - self._uploading_bytes:
+            raise TooLarge(f"the gateway's disk has no room for {size:,} bytes now")
+        self._uploading_bytes += size
+        try:
+            yield
+        finally:
+            self._uploading_bytes -= size
+
+    async def _receive(self, body: "_Body", secret: str, file: wire.File, folder: Path) -> None:
+        path = wire.within(folder, file.name)
+        if file.name.startswith(("fetched-", "written")):
+            raise InputError(f"{file.name!r} is no name for a file that is sent")
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with path.open("xb") as target:
+                while left := file.size - target.tell():
+                    await self.gate.holder(secret)
+                    if not target.write(await body.read(min(left, wire.CHUNK_BYTES))):
+                        raise InputError("the call has fewer bytes than its files need")
+            os.utime(path, ns=(file.mtime_ns, file.mtime_ns))
+        except (ConnectionError, TimeoutError):
+            raise
+        except (OSError, UnicodeError, RecursionError) as error:
+            cause = getattr(error, "strerror", "its name is unusable")
+            raise InputError(f"the gateway cannot keep {file.name[:200]!a}: {cause}") from None
+
+    @contextlib.contextmanager
+    def begun(
+        self,
+        request: web.Request,
+        token: Token,
+        name: str,
+        call: Call,
+        folder: Path,
+        work: Callable[[Session], T],
+        events: asyncio.Queue[Event | None] | None = None,
+    ) -> Iterator[asyncio.Future[T]]:
+        """Runs `work` on a thread, which is told to end when the block does."""
+        if call.ticket is not None and not -CLOCKS_APART_S < time.time() - call.ticket < TICKET_LIFE_S:
+            raise InputError("the call's ticket is out of date; try again")
+        loop, is_wanted = asyncio.get_running_loop(), True
+
+        def pass_on(event: Event) -> None:
+            if event.warning:
+                event = replace(event, warning=(event.warning[0], session.told(event.warning[1])))
+            if events and is_wanted and (event.warning or events.qsize() < _MOST_WAITING_EVENTS):
+                loop.call_soon_threadsafe(events.put_nowait, event)
+
+        def tell(event: Event) -> None:
+            if not is_wanted:
+                raise _Abandoned
+            pass_on(event)
+
+        def run() -> T:
+            _listener.set(pass_on)
+            try:
+                with self._audited(_entry(request, token, name, call), rules.admit(token, name).is_audited):
+                    return work(session)
+            except (Unavailable, Forbidden):  # Their texts are the gateway's own.
+                raise
+            except ElasticError as error:
+                raise replace(Failure.of(error), message=session.told(str(error))).error() from None
+            except _Abandoned:
+                raise ElasticError("the call was abandoned") from None
+            except Exception as error:  # Its text may quote the input.
+                stack = "".join(traceback.format_tb(error.__traceback__))
+                _log.error("%s of %s raised %s\n%s", name, token.name, type(error).__name__, stack)
+                if isinstance(error, TypeError | AttributeError):
+                    raise InputError(f"an argument of {name} is missing, or of the wrong type") from None
+                raise ElasticError(f"the gateway failed with {type(error).__name__}; see its log") from None
+            finally:
+                if not is_wanted:
+                    self._remove(folder)
+
+        session = Session(self._cluster, token, name, call, folder, tell)
+        running = asyncio.wrap_future(self._threads.submit(copy_context().run, run))
+        try:
+            yield running
+        finally:
+            is_wanted = False
+            running.cancel()
+
+    @contextlib.contextmanager
+    def _audited(self, entry: dict[str, object], is_audited: bool) -> Iterator[None]:
+        """Nothing is done unless its first line is durable."""
+        if is_audited:
+            self._audit.record(entry | {"outcome": "begun"})
+        outcome = "done"
+        with submissions.collected() as jobs:
+            try:
+                yield
+            except BaseException as error:
+                outcome = type(error).__name__.lstrip("_")
+                raise
+            finally:
+                if is_audited or outcome == "Forbidden":
+                    with contextlib.suppress(Unavailable):
+                        self._audit.record(entry | {"outcome": outcome, "jobs": jobs})
+
+
+class _Body:
+    """A request's. aiohttp's own lines are too short for a call's."""
+
+    def __init__(self, request: web.Request) -> None:
+        self._content, self._ahead = request.content, b""
+
+    async def read(self, most: int) -> bytes:
+        """Empty at its end."""
+        async with asyncio.timeout(CLIENT_SILENCE_S):
+            chunk = self._ahead or await self._content.read(most)
+        self._ahead = chunk[most:]
+        return chunk[:most]
+
+    async def call(self) -> Call:
+        line, is_whole = bytearray(), b""
+        while not is_whole and (chunk := await self.read(wire.CHUNK_BYTES)):
+            own, is_whole, self._ahead = chunk.partition(b"\n")
+            line += own
+            if len(line) > LONGEST_CALL_BYTES:
+                raise TooLarge(f"a call takes up to {LONGEST_CALL_BYTES >> 20} MiB, besides its files")
+        try:
+            return wire.parsed(bytes(line) or b"{}", Call)
+        except ValueError as error:
+            raise InputError(f"the call is malformed: {error}") from None
+
+
+def _entry(request: web.Request, token: Token, name: str, call: Call) -> dict[str, object]:
+    """For the audit record. It has the names of all arguments, and only values that are never labels."""
+    given, is_a_fit = call.arguments, "data" in call.arguments
+    values = {own: str(given[own])[:1000] for own in _NAMED_IN_THE_AUDIT if own in given and not is_a_fit}
+    texts = (word[:200] for word in sorted(_texts(given)) if word.startswith(PREFIX))
+    return {
+        "token": token.name,
+        "from": request.remote,
+        "call": name[:100],
+        "of": call.of[:200] or str(given.get("dataset", ""))[:200] or next(texts, None),
+        "arguments": {own[:100]: values.get(own) for own in list(given)[:100] if given[own]},
+        "private_labels": token.sees_labels,
+    }
+
+
+def _texts(given: dict[str, Any]) -> set[str]:
+    return words_in([given[own] for own in given if wire.KINDS.get(own) == "input"])

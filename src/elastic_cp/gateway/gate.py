@@ -1,0 +1,114 @@
+"""Who is calling, and whether they may now: the tokens, their rates, and the audit record."""
+
+import asyncio
+import contextlib
+import math
+import os
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from elastic_cp.client.remote import wire
+from elastic_cp.errors import Busy, ElasticError, Forbidden
+from elastic_cp.protocol.core.tokens import Token, digest_of
+
+REREAD_S = 1.0
+TRUSTED_S = 3.5
+"""From when a reading of the tokens began. With a heartbeat, that ends a revoked token's calls within 5 s."""
+CALLS_A_SECOND, BURST = 100, 1_000
+MOST_CALLS, MOST_CALLS_A_TOKEN = 1_024, 256
+"""Under way at once. Each has a thread."""
+
+
+class SignedOut(Forbidden):
+    pass
+
+
+class Unavailable(Busy):
+    """This gateway cannot serve now, though another may."""
+
+
+class Throttled(Unavailable):
+    pass
+
+
+class Gate:
+    """`read_tokens` blocks."""
+
+    def __init__(self, read_tokens: Callable[[], list[Token]]) -> None:
+        self._read_tokens = read_tokens
+        self._tokens: dict[str, Token] = {}
+        self._as_of = -math.inf
+        self._reading: asyncio.Future[None] | None = None
+        self._credit: dict[str, tuple[float, float]] = {}
+        """By digest: the calls that it has left, and as of when."""
+        self._under_way = Counter[str]()
+
+    async def holder(self, secret: str) -> Token:
+        """A token that is not known may be new, so it is refused only by a reading that began later."""
+        digest, asked_at = digest_of(secret), time.monotonic()
+        if asked_at - self._as_of > REREAD_S:
+            self._read()
+        try:
+            async with asyncio.timeout(wire.HEARTBEAT_S * (1 if digest in self._tokens else 3)):
+                while self._as_of < (time.monotonic() - TRUSTED_S if digest in self._tokens else asked_at):
+                    await asyncio.shield(self._read())
+        except TimeoutError:
+            raise Unavailable("the gateway gets no answer from the ledger", REREAD_S) from None
+        if token := self._tokens.get(digest):
+            return token
+        raise SignedOut("that token is not known, or was revoked; an operator can add a new one")
+
+    def _read(self) -> asyncio.Future[None]:
+        async def read() -> None:
+            began = time.monotonic()
+            with contextlib.suppress(ElasticError):
+                tokens = await asyncio.to_thread(self._read_tokens)
+                self._tokens, self._as_of = {each.digest: each for each in tokens}, began
+                self._credit = {own: left for own, left in self._credit.items() if own in self._tokens}
+            await asyncio.sleep(0.02)  # Strangers cannot load the ledger with more readings than these.
+
+        if self._reading is None or self._reading.done():
+            self._reading = asyncio.ensure_future(read())
+        return self._reading
+
+    @contextlib.contextmanager
+    def place(self, token: Token) -> Iterator[None]:
+        """Counts one call."""
+        now_s = time.monotonic()
+        left, as_of = self._credit.get(token.digest, (BURST, now_s))
+        left = min(BURST, left + (now_s - as_of) * CALLS_A_SECOND)
+        if left < 1 or self._under_way[token.digest] >= MOST_CALLS_A_TOKEN:
+            raise Throttled(
+                f"a token may make {CALLS_A_SECOND} calls a second, and {MOST_CALLS_A_TOKEN} at once", 1.0
+            )
+        if self._under_way.total() >= MOST_CALLS:
+            raise Unavailable(f"the gateway has {MOST_CALLS:,} calls under way", 1.0)
+        self._credit[token.digest] = left - 1, now_s
+        self._under_way[token.digest] += 1
+        try:
+            yield
+        finally:
+            self._under_way -= Counter([token.digest])
+
+
+class Audit:
+    """Lines of JSON. The file is opened for each, so it can be rotated, or shared on one host."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def record(self, entry: dict[str, object] | None = None) -> None:
+        """It blocks until the line is durable. Without an entry it only tries the file."""
+        stamp = {"time": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())}
+        try:
+            self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with open(self.path, "ab", 0, opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+                line = wire.line_of(stamp | entry) if entry else b""
+                if file.write(line) < len(line):
+                    raise OSError(0, "the disk is full")
+                if self.path.is_file():
+                    os.fsync(file.fileno())
+        except OSError as error:
+            raise Unavailable(f"the gateway cannot write its audit record: {error.strerror}", 5.0) from None

@@ -1,0 +1,213 @@
+"""What a browser gets. A page makes its calls as the commands do, under the same rules."""
+
+import base64
+import dataclasses
+import hashlib
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any, TypeVar
+
+from aiohttp import web
+
+from elastic_cp.client.api import changes as changes_api
+from elastic_cp.client.api.datasets import DatasetFacts
+from elastic_cp.client.filters import conditions
+from elastic_cp.client.monitor.dashboard import REFRESH_S, Detail, Snapshot, Snapshots
+from elastic_cp.client.monitor.metrics import exposition, of_resources
+from elastic_cp.client.pages.html_pages import CONTENT_POLICY, render
+from elastic_cp.client.pages.report import report_page
+from elastic_cp.client.remote.wire import Call
+from elastic_cp.errors import ElasticError, Forbidden, InputError
+from elastic_cp.gateway import privacy, rules
+from elastic_cp.gateway.calls import Calls, status_of
+from elastic_cp.gateway.gate import SignedOut
+from elastic_cp.gateway.session import Session
+from elastic_cp.protocol.core.datasets import PREFIX
+from elastic_cp.protocol.core.tokens import Token
+
+T = TypeVar("T")
+_Page = Callable[[web.Request, Token], Awaitable[web.Response]]
+
+_SCRIPT_HASH = base64.b64encode(hashlib.sha256(render("renew.js").encode()).digest()).decode()
+POLICY = f"{CONTENT_POLICY}; script-src 'sha256-{_SCRIPT_HASH}'; connect-src 'self'; form-action 'self'"
+"""Only the script that renews the page may run. Reloading it instead would clear the reader's selection."""
+COOKIE = "elastic-cp-token"
+_MOST_ROWS = 500
+
+
+def status_page(now: Snapshot, **more: object) -> web.Response:
+    return _page(render("dashboard.html", POLICY, now=now, refresh_s=REFRESH_S, **more))
+
+
+def metrics_page(now: Snapshot) -> web.Response:
+    text = exposition(now.jobs, now.nodes, reachable=now.trouble is None)
+    text += of_resources(now.machines, now.datasets, now.seconds_left, now.fits_left)
+    return web.Response(body=text.encode(), headers={"Content-Type": "text/plain; version=0.0.4"})
+
+
+def _page(text: str, status: int = 200) -> web.Response:
+    return web.Response(text=text, content_type="text/html", status=status)
+
+
+def _plain(
+    title: str, holder: Token | None, error: ElasticError | None = None, **more: object
+) -> web.Response:
+    text = render("gateway.html", POLICY, title=title, holder=holder, trouble=error and str(error), **more)
+    return _page(text, status_of(error) if error else 200)
+
+
+class Pages:
+    def __init__(self, calls: Calls, snapshots: Snapshots) -> None:
+        self._calls, self._snapshots = calls, snapshots
+
+    def routes(self) -> list[web.RouteDef]:
+        pages: dict[str, _Page] = {
+            "/": self._status,
+            "/metrics": self._metrics,
+            "/fit": self._fit_form,
+            "/jobs/{job}/report": self._report,
+            "/jobs/{job}/changes": self._changes,
+        }
+        return [
+            *(web.get(path, self._signed_in(page), allow_head=False) for path, page in pages.items()),
+            web.post("/fit", self._signed_in(self._fit)),
+            web.post("/sign-in", self._sign_in),
+            web.post("/sign-out", self._sign_out),
+        ]
+
+    def _signed_in(self, page: _Page) -> Callable[[web.Request], Awaitable[web.Response]]:
+        async def guarded(request: web.Request) -> web.Response:
+            bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
+            secret, token = bearer or request.cookies.get(COOKIE, ""), None
+            try:
+                with self._calls.gate.place(token := await self._calls.gate.holder(secret)):
+                    response = await page(request, token)
+                await self._calls.gate.holder(secret)
+                return response
+            except SignedOut as error:
+                (response := _plain("Sign in", None, error if secret else None)).set_status(401)
+                return response
+            except ElasticError as error:
+                return _plain("That did not work", token, error)
+
+        return guarded
+
+    async def _sign_in(self, request: web.Request) -> web.Response:
+        secret = str((await request.post()).get("token", "")).strip()
+        try:
+            await self._calls.gate.holder(secret)
+        except ElasticError as error:
+            return _plain("Sign in", None, error)
+        response = _to_status()
+        is_secure = request.secure or request.headers.get("Origin", "").startswith("https:")
+        response.set_cookie(COOKIE, secret, httponly=True, samesite="Strict", secure=is_secure)
+        return response
+
+    async def _sign_out(self, _: web.Request) -> web.Response:
+        (response := _to_status()).del_cookie(COOKIE)
+        return response
+
+    async def _snapshot(self, token: Token) -> Snapshot:
+        now = await self._snapshots.latest()
+        if token.sees_labels:
+            return now
+        details = [
+            Detail(privacy.shown_status(token, own.status), own.curve, privacy.shown_events(own.failures))
+            for own in now.details
+        ]
+        jobs = [privacy.shown_status(token, each) for each in now.jobs]
+        return dataclasses.replace(now, jobs=jobs, details=details)
+
+    async def _status(self, _: web.Request, token: Token) -> web.Response:
+        return status_page(await self._snapshot(token), holder=token)
+
+    async def _metrics(self, _: web.Request, token: Token) -> web.Response:
+        return metrics_page(await self._snapshot(token))
+
+    async def _run(
+        self, request: web.Request, token: Token, name: str, call: Call, work: Callable[[Session], T]
+    ) -> T:
+        with (
+            self._calls.folder() as folder,
+            self._calls.begun(request, token, name, call, folder, work) as running,
+        ):
+            return await running
+
+    async def _value(self, request: web.Request, token: Token, name: str, call: Call) -> Any:
+        return (await self._run(request, token, name, call, Session.run))[0].value
+
+    async def _report(self, request: web.Request, token: Token) -> web.Response:
+        def report(session: Session) -> str:
+            return report_page(result := session.stripped(job), result.hidden_modes())
+
+        job = request.match_info["job"]
+        return _page(await self._run(request, token, "job.export", Call(job), report))
+
+    async def _changes(self, request: web.Request, token: Token) -> web.Response:
+        def compare(session: Session) -> dict[str, Any]:
+            result = session.stripped(job)
+            choices = [*result.exported_modes, changes_api.COMPONENT]
+            shown: dict[str, Any] = {
+                "choices": choices,
+                "by": request.query.get("by", choices[0]),
+                "rows": [],
+            }
+            try:
+                table = changes_api.changes(result, by=shown["by"])
+            except InputError as error:
+                return shown | {"error": InputError(session.told(str(error)))}
+            sides = {"after": changes_api.AFTER_DATES, "before": changes_api.BEFORE_DATES}
+            dates = {
+                side: table.schema.metadata[key.encode()].decode().split(",") for side, key in sides.items()
+            }
+            return shown | dates | {"rows": table.to_pylist()}
+
+        job = request.match_info["job"]
+        found = await self._run(request, token, "job.export", Call(job), compare)
+        return _plain(f"What changed in job {job}", token, most_rows=_MOST_ROWS, **found)
+
+    async def _fit_form(
+        self,
+        request: web.Request,
+        token: Token,
+        form: Mapping[str, str] | None = None,
+        error: ElasticError | None = None,
+    ) -> web.Response:
+        rules.admit(token, "cluster.submit")
+        names = [each.name for each in await self._value(request, token, "cluster.datasets", Call())]
+        datasets = [await self._value(request, token, "dataset.show", Call(name)) for name in names]
+        form = form or (_suggested(datasets[0]) if datasets else {})
+        return _plain("Start a fit", token, error, datasets=datasets, form=form, ticket=repr(time.time()))
+
+    async def _fit(self, request: web.Request, token: Token) -> web.Response:
+        form = {name: str(value).strip() for name, value in (await request.post()).items()}
+        try:
+            await self._value(request, token, "cluster.submit", _submission(form))
+        except ElasticError as error:
+            return await self._fit_form(request, token, form, error)
+        return _to_status()
+
+
+def _to_status() -> web.Response:
+    return web.Response(status=303, headers={"Location": "/"})
+
+
+def _suggested(dataset: DatasetFacts) -> dict[str, str]:
+    modes = (f"{own}:hour-of-week" if own == dataset.dated_by else own for own in dataset.columns)
+    return {"modes": ",".join(modes), "rank": "12"}
+
+
+def _submission(form: Mapping[str, str]) -> Call:
+    """With the form's ticket, so that a second click starts no second fit."""
+    if "@" in (where := form.get("where", "")):
+        raise Forbidden("a filter's labels cannot come from a file here; list them, or use the command")
+    given: dict[str, Any] = {name: form[name] for name in ("since", "until", "name") if form.get(name)}
+    given |= {"data": {"paths": [PREFIX + form.get("dataset", "")]}, "where": conditions(where) or None}
+    given["modes"] = [each.strip() for each in form["modes"].split(",")] if form.get("modes") else None
+    try:
+        given["rank"] = [int(each) for each in form.get("rank", "").split(",")]
+        given["time_limit"] = float(form["time_limit"]) if form.get("time_limit") else None
+        ticket = float(form["ticket"]) if form.get("ticket") else None
+    except ValueError:
+        raise InputError("the rank and the time limit take numbers") from None
+    return Call("", {name: value for name, value in given.items() if value is not None}, ticket)

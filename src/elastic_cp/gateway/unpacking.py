@@ -1,0 +1,114 @@
+"""A call's arguments as the real function takes them. No text of a client's becomes a path unchecked."""
+
+import inspect
+import re
+import time
+import typing
+from collections.abc import Callable, Mapping, Sequence
+from functools import cache
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from elastic_cp import objects
+from elastic_cp.client.api.result import Result
+from elastic_cp.client.filters import Condition
+from elastic_cp.client.input_names import dataset_in, paths_in
+from elastic_cp.client.options import Options
+from elastic_cp.client.remote import wire
+from elastic_cp.errors import Forbidden, InputError
+from elastic_cp.gateway.rules import flag
+from elastic_cp.tensor.input.access import check_allowed
+
+T = TypeVar("T")
+
+_MAY_BE_A_PATH = re.compile(r"Path|Location|\bAny\b|\bobject\b|Callable|On[A-Z]|Cluster")
+
+
+class Unpacking:
+    """`folder` has the call's files. `fetch` gives a result that was only named."""
+
+    def __init__(
+        self,
+        folder: Path,
+        data_folders: Sequence[str] | None,
+        may_name_files: bool,
+        fetch: Callable[[str, wire.ResultName], Result],
+    ) -> None:
+        self._folder, self._data_folders = folder, data_folders
+        self._may_name_files, self._fetch = may_name_files, fetch
+        self.inputs: list[wire.Input] = []
+
+    def arguments(self, function: Callable[..., Any], given: Mapping[str, Any]) -> dict[str, Any]:
+        declared = parameters_of(function)
+        for name in given.keys() - declared.keys():
+            raise InputError(f"unknown option {name[:100]!r}")
+        return {name: self._argument(name, value, declared[name]) for name, value in given.items()}
+
+    def _argument(self, name: str, value: Any, annotation: object) -> Any:
+        match wire.KINDS.get(name):
+            case "input":
+                return self._input(typed(name, value, wire.Input))
+            case "result":
+                return self._fetch(name, typed(name, value, wire.ResultName))
+            case "results":
+                return [self._fetch(name, each) for each in typed(name, value, list[wire.ResultName])]
+            case "file":
+                return wire.within(self._folder, typed(name, value, str))
+            case "files":
+                named = typed(name, value, dict[str, str])
+                return {column: wire.within(self._folder, own) for column, own in named.items()}
+            case "lists":
+                return typed(name, value, dict[str, list[str]])
+            case "where":
+                return typed(name, value, list[Condition])
+            case "paths":
+                return typed(name, value, dict[str, str])
+        if name == wire.OUT:
+            return self._folder / "written" / (wire.OUT + (value if value in (".csv", ".parquet") else ""))
+        if name == "began":
+            return time.monotonic() + typed(name, value, float)
+        if _MAY_BE_A_PATH.search(str(annotation)):
+            raise Forbidden(f"{flag(name)} cannot be given through a gateway")
+        return value
+
+    def _input(self, given: wire.Input) -> list[str]:
+        self.inputs.append(given)
+        if given.is_sent:
+            paths = [str(wire.within(self._folder, wire.UPLOADS + path)) for path in given.paths]
+            is_plain = all(path.startswith("/") for path in given.paths)
+        else:
+            paths = given.paths
+            if dataset_in(paths):
+                return paths
+            if not self._may_name_files:
+                raise Forbidden(
+                    f"{paths[0]}: no such file or table here, or it was not sent; only an operator's token "
+                    "can have the cluster read its own files"
+                )
+            for path in paths:
+                check_allowed(path, self._data_folders)
+            is_plain = all(path.startswith("/") or objects.is_url(path) for path in paths)
+        if not is_plain or paths_in(paths) is None:  # A lake's log may name any file of this machine.
+            raise InputError("a gateway takes absolute paths, and a Delta or Iceberg table only as its rows")
+        return paths
+
+
+def typed(name: str, value: object, kind: type[T]) -> T:
+    try:
+        return msgspec.convert(value, kind)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{flag(name)}: {error}") from None
+
+
+@cache
+def parameters_of(function: Callable[..., Any]) -> dict[str, object]:
+    """Their annotations. Every function's further keywords are the options of a fit."""
+    found: dict[str, object] = {}
+    for name, own in inspect.signature(function).parameters.items():
+        if own.kind is own.VAR_KEYWORD:
+            found = typing.get_type_hints(Options) | found
+        elif name != "self":
+            found[name] = own.annotation
+    return found

@@ -1,0 +1,232 @@
+"""Nothing that a viewer or an analyst can get names a card, or tells of a few riders."""
+
+import json
+
+import pyarrow.parquet as pq
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+import elastic_cp
+from elastic_cp import ElasticError, Forbidden, InputError
+from elastic_cp.gateway.privacy import masked
+from tests.cli.running import TAP_MODES
+from tests.gateway.site import CARD, COLUMNS, LONELY_STATION, text_under, unpacked, week
+
+LAST_WEEK = {"since": "2025-03-24", "until": "2025-03-30"}
+WITH_DEVICES = ["card", "station", "tapped_at:hour-of-week", "device"]
+
+
+@pytest.fixture(scope="module")
+def jobs(site, tmp_path_factory):
+    """An operator's, each of which has cards in another place."""
+    folder, submit = tmp_path_factory.mktemp("operator"), site.cluster.submit
+    pq.write_table(week(0), folder / "of-C000007.parquet")
+    (folder / "bad.csv").write_text("card,station,count\n" + "a,b,1\nc,d,2\n" * 50 + "e,f,C000008\n")
+    many, data = [f"C{number:06}" for number in range(100, 190)], "dataset:taps"
+    shown = {"modes": WITH_DEVICES, "public": ["card", "device", "station"]}
+    earlier = elastic_cp.fit(data, 3, cluster=site.cluster, until="2025-03-23", **shown)
+    outage = [{"card": "C000009", "start": "2025-03-04 00:00", "end": "2025-03-05 00:00"}]
+    submitted = {
+        "public": site.cluster.job(earlier.summary.job),
+        "warm": submit(data, warm_start=earlier, **LAST_WEEK),
+        "one card": submit(data, 1, where="card=C000200", **shown),
+        "many cards": submit(data, 3, where={"card": many}, **shown),
+        "no riders": submit(data, 1, modes=["station", "tapped_at:hour"], where="card=C000200"),
+        "left out": submit(data, 3, modes=TAP_MODES, leave_out={"card": ["C000010"]}),
+        "unknown": submit(data, 3, modes=TAP_MODES, unknown=outage),
+        "path": submit(folder / "of-C000007.parquet", 3, modes=TAP_MODES),
+        "bad file": submit(folder / "bad.csv", 1),
+        "absent": submit(data, 3, modes=TAP_MODES, where="card=C000999"),
+    }
+    site.cluster.dataset("taps").erase({"card": ["C000011"]})
+    for job in submitted.values():
+        attempt(job.wait)
+    return {name: job.id for name, job in submitted.items()}
+
+
+def attempt(call, *arguments, **named):
+    try:
+        return call(*arguments, **named)
+    except ElasticError as error:
+        return error
+
+
+def everything(site, who, folder):
+    """All that the token can read of all jobs, as bytes."""
+    cluster, token = site.of(who), site.tokens[who]
+    reads = cluster.jobs, cluster.survey, cluster.machines, cluster.datasets, cluster.dataset("taps").show
+    got = [read() for read in reads]
+    paths = ["/", "/metrics", "/fit"]
+    for id in (each.job for each in site.cluster.jobs()):
+        job = cluster.job(id)
+        got += map(attempt, (job.status, job.wait, job.logs, job.versions))
+        got += attempt(job.trace, folder / f"{id}.json"), attempt(job.export, folder / id)
+        paths += [f"/jobs/{id}/{page}" for page in ("report", "changes?by=card", "changes?by=station")]
+    pages = [site.gateway.request("GET", path, token).body for path in paths]
+    return b"\n".join([unpacked(repr(got).encode()), *pages, text_under(folder)])
+
+
+def test_no_card_is_in_anything_that_a_viewer_or_an_analyst_can_get(site, jobs, tmp_path):
+    for who in ("viewer", "analyst"):
+        (tmp_path / who).mkdir()
+        got = everything(site, who, tmp_path / who)
+        assert b"Mill Lane" in got and CARD.findall(got) == [] and LONELY_STATION.encode() not in got
+    exported = {name for name, job in jobs.items() if (tmp_path / "viewer" / job).exists()}
+    assert exported == {"public", "warm", "many cards", "left out", "unknown", "path"}
+    assert not CARD.search(site.gateway.audit.read_bytes() + site.gateway.log.read_bytes())
+
+
+def test_the_search_finds_them_with_private_labels(site, jobs, tmp_path):
+    got = everything(site, "private-viewer", tmp_path)
+    assert {b"C000007", b"C000008", b"C000200", b"C000999"} <= set(CARD.findall(got))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"public": ["card"]},
+        {"public": ["station"]},
+        {"modes": WITH_DEVICES, "public": ["device"]},
+        {"where": "card=C000200"},
+        {"where": "CARD != C000200"},
+        {"where": "device=of C000200"},
+        {"where": "card:date=2025-03-03"},
+        {"where": "station=+44 7700 900123"},
+        {"leave_out": {"card": ["C000200"]}},
+        {"unknown": [{"card": "C000009", "start": "2025-03-04 00:00", "end": "2025-03-05 00:00"}]},
+        {"value": "card"},
+        {"key": ["card"]},
+        {"fix": ["station"]},
+        {"time_format": "unix"},
+    ],
+    ids=str,
+)
+def test_an_option_that_may_single_out_riders_is_refused(site, options):
+    before = len(site.cluster.jobs())
+    with pytest.raises(Forbidden, match="--private-labels"):
+        site.of("analyst").submit("dataset:taps", 2, **{"modes": TAP_MODES} | options)
+    assert len(site.cluster.jobs()) == before
+
+
+@pytest.mark.parametrize("modes", [TAP_MODES, TAP_MODES[1:]], ids=["riders", "no riders"])
+def test_a_filter_that_leaves_few_riders_gives_no_figures(site, tmp_path, modes):
+    seen = []
+    job = site.of("analyst").submit("dataset:taps", 1, modes=modes, where={"station": LONELY_STATION})
+    seen.append(job.wait(on_status=seen.append))
+    assert {(each.nnz, each.shape, each.dropped_rows, each.loss) for each in seen} == {(None,) * 4}
+    for read in (job.logs, job.versions, lambda: job.export(tmp_path / "result")):
+        with pytest.raises(Forbidden, match="is withheld"):
+            read()
+    assert not (tmp_path / "result").exists()
+
+
+def test_ordinary_filters_and_dates_are_open(site):
+    where = ["fare=pass", "tapped_at:weekday=mon..fri"]
+    modes = ["card", "station", "tapped_at:date"]
+    result = elastic_cp.fit(
+        "dataset:taps", 2, cluster=site.of("analyst"), modes=modes, where=where, public="date"
+    )
+    assert result.exported_modes == ("station", "date") and len(result.labels("date")) == 20
+
+
+def test_an_operator_can_name_further_public_columns(site):
+    site.tokens["planner"] = site.cluster.add_token("planner", "analyst", public=["station"])
+    result = elastic_cp.fit("dataset:taps", 2, cluster=site.of("planner"), modes=TAP_MODES[1:])
+    assert result.exported_modes == ("station", "hour-of-week")
+
+
+def test_no_question_tells_of_cards(site, jobs, tmp_path):
+    analyst = site.of("analyst")
+    result, data = analyst.job(jobs["public"]).export(tmp_path / "result"), "dataset:taps"
+    on = {"cluster": analyst, **LAST_WEEK}
+    refused = [
+        attempt(elastic_cp.assign, result, data, out=tmp_path / "cards", **on),
+        attempt(elastic_cp.verify, result, data, cluster=analyst),
+        attempt(elastic_cp.expected, result, ["station"], beside=data, **on),
+        attempt(elastic_cp.changes, result, data, by="card", **on),
+        attempt(elastic_cp.changes, result, data, by="station", public=["station"], **on),
+        attempt(elastic_cp.changes, result, data, by="station", where="fare=pass", **on),
+        attempt(elastic_cp.anomalies, result, data, ["DEVICE"], **on),
+        attempt(elastic_cp.anomalies, result, data, ["station", "hour-of-week"], **on),
+        attempt(elastic_cp.anomalies, result, week(3), ["station"], earlier=data, cluster=analyst),
+        attempt(elastic_cp.score, result, data, mode="station", **on),
+        attempt(elastic_cp.inspect, data, modes=COLUMNS, public=["card"], cluster=analyst),
+        attempt(elastic_cp.inspect, data, modes=COLUMNS, where="fare=pass", cluster=analyst),
+    ]
+    assert [type(each) for each in refused] == [Forbidden] * len(refused)
+    own = {"card": ["a", "b"] * 50, "station": ["Zoo"] * 100, "tapped_at": week(0)["tapped_at"][:100]}
+    answers = [
+        elastic_cp.inspect(data, modes=WITH_DEVICES, cluster=analyst),
+        attempt(elastic_cp.anomalies, result, data, ["station", "weekday"], **on),
+        attempt(elastic_cp.changes, result, data, by="station", **on),
+        attempt(
+            elastic_cp.fit, own | {"device": own["card"]}, warm_start=result, public="device", cluster=analyst
+        ),
+        elastic_cp.fit(data, out=tmp_path / "next", warm_start=result, **on),
+    ]
+    got = repr([refused, answers]).encode() + text_under(tmp_path)
+    assert CARD.findall(got) == [] and LONELY_STATION.encode() not in got
+
+
+def test_a_forged_result_is_never_read(site, jobs, tmp_path):
+    analyst = site.of("analyst")
+    own = elastic_cp.fit(
+        week(0), 3, tmp_path / "own", cluster=analyst, modes=TAP_MODES, leave_out={"card": ["C000001"]}
+    )
+    with pytest.raises(Forbidden, match="a result of files"):
+        analyst.submit("dataset:taps", warm_start=own)
+    whole = site.cluster.job(jobs["public"]).export(tmp_path / "whole")
+    files = {f"sent/{own.relative_to(whole.path)}": own.read_bytes() for own in whole.path.rglob("*.*")}
+    named = {"job": jobs["one card"], "version": 1, "folder": "sent"}
+    forged = site.call(
+        "analyst", "cluster.submit", files=files, data={"paths": ["dataset:taps"]}, warm_start=named
+    )
+    assert forged.refusal == "Forbidden"
+
+
+def test_no_argument_makes_the_gateway_read_or_write_its_own_files(site, jobs, tmp_path):
+    (secret := tmp_path / "secret.csv").write_text("card,station\nC000001,C000002\n")
+    path, dataset = str(secret), {"data": {"paths": ["dataset:taps"]}, "rank": 1}
+    climbing = "/.." * 20 + path
+    for arguments in (
+        {"data": {"paths": [path]}, "rank": 1, "upload": True},
+        {"data": {"paths": [path], "is_sent": True}, "rank": 1},
+        {"data": {"paths": [climbing], "is_sent": True}, "rank": 1},
+        {"data": {"paths": ["dataset:taps", path]}, "rank": 1},
+        {"data": path, "rank": 1},
+        dataset | {"where": [f"card=@{path}"]},
+        dataset | {"leave_out": {"card": path}},
+        dataset | {"unknown": path},
+        dataset | {"unknown": climbing[1:]},
+        dataset | {"warm_start": {"job": "", "version": 1, "folder": str(tmp_path)}},
+    ):
+        answer = site.call("private-analyst", "cluster.submit", **arguments)
+        assert answer.refusal in ("Forbidden", "InputError") and not CARD.search(answer.body), arguments
+    for name in (climbing[1:] + ".new", f"{path}.new", "input/../../new"):
+        assert site.call("analyst", "cluster.submit", files={name: b"x"}, **dataset).refusal == "InputError"
+    lake = {"input/t/_delta_log/0.json": json.dumps({"add": {"path": path}}).encode()}
+    answer = site.call(
+        "analyst", "cluster.submit", files=lake, data={"paths": ["/t"], "is_sent": True}, rank=1
+    )
+    assert "only as its rows" in answer.last["error"]["message"]
+    assert site.call("operator", "job.export", jobs["path"], out=str(tmp_path / "out")).last["reply"]["files"]
+    assert list(tmp_path.iterdir()) == [secret]
+
+
+def test_an_analysts_own_mistakes_are_explained(site):
+    def refusal(**options):
+        with pytest.raises(InputError) as raised:
+            elastic_cp.fit("dataset:taps", 2, cluster=site.of("analyst"), **{"modes": TAP_MODES} | options)
+        return str(raised.value)
+
+    assert "no column is named 'crd'; it has card, station" in refusal(modes=["crd", "station"])
+    assert "--closed 2025-03-01..2025-03-02" in refusal(since="2025-03-01", until="2025-03-09")
+    assert "no row has the fare" in refusal(where="fare=pas")
+
+
+@given(st.text(min_size=4).filter(lambda label: any(map(str.isalnum, label))))
+def test_a_quoted_label_is_masked(label):
+    assert masked(f"no row has the card {label!r}; it is in /srv/{len(label)}") == (
+        "no row has the card ...; it is in ..."
+    )
