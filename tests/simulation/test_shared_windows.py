@@ -5,6 +5,7 @@ from datetime import date
 
 import pytest
 
+from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.load import opener
 from elastic_cp.protocol.windows import shared
 from tests.simulation.scenarios import finished
@@ -28,7 +29,6 @@ async def openings(world, opened, *fits):
 
 def test_a_window_is_opened_once_until_its_rows_change(opened):
     async def story(world, taps):
-        await asyncio.sleep(10)  # The add is followed by a sweep.
         assert await openings(world, opened, taps.fit(), taps.fit(), taps.fit()) == 1
         assert await openings(world, opened, taps.fit(since=date(2025, 3, 4))) == 1
         assert await openings(world, opened, taps.fit()) == 0
@@ -38,9 +38,17 @@ def test_a_window_is_opened_once_until_its_rows_change(opened):
     play(story)
 
 
+def test_a_window_outlasts_the_sweeps_that_follow_an_add(opened):
+    async def story(world, taps):
+        assert await openings(world, opened, taps.fit()) == 1
+        await asyncio.sleep(2 * upkeep.AUDIT_EVERY_S)
+        assert await openings(world, opened, taps.fit()) == 0
+
+    play(story)
+
+
 def test_no_window_outlasts_an_erasure(opened, monkeypatch):
     async def story(world, taps):
-        await asyncio.sleep(10)
         await openings(world, opened, taps.fit())
         assert all(each._kept for each in tables)
         await finished(world, await taps.erase([next(iter(taps.feed.files.values()))[0].rider]))
@@ -55,7 +63,6 @@ def test_no_window_outlasts_an_erasure(opened, monkeypatch):
 
 def test_windows_give_way_when_memory_runs_short(opened, monkeypatch):
     async def story(world, taps):
-        await asyncio.sleep(10)
         await openings(world, opened, taps.fit())
         with monkeypatch.context() as short:
             short.setattr(shared, "SHARE_IN_USE", 0)

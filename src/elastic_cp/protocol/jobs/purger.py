@@ -71,12 +71,13 @@ class Purging:
                 scope.spawn(self._rota.turn(key, occasion, f"the marking of {stray}", work))
 
     async def _mark_stray(self, dataset_id: str) -> float:
-        kept, listings = self._catalog.files_kept, await self._list(dataset_id)
+        kept, listings = self._catalog.files_kept, await self._list(dataset_id, is_purging=True)
         await self._backups.mark_stray(dataset_id, kept, listings)
         return AGAIN_S if kept.token or len(listings) < len(self._members.alive()) else math.inf
 
-    async def _list(self, dataset_id: str) -> Listings:
-        return await saved_records.list_disks(self._upkeep.down(), self._members, dataset_id)
+    async def _list(self, dataset_id: str, *, is_purging: bool) -> Listings:
+        down = self._upkeep.down()
+        return await saved_records.list_disks(down, self._members, dataset_id, is_purging=is_purging)
 
     def _occasion(self, record: DatasetRecord) -> object:
         own = self._oldest_read(record), self._ended_claims(record), record.version, record.restored_in
@@ -136,7 +137,7 @@ class Purging:
         """Returns the nodes that have listed their disks, and those of them that had something to remove."""
         members, catalog, down = self._members, self._catalog, self._upkeep.down()
         before, kept = catalog.datasets[name], catalog.files_kept
-        listings = await self._list(before.id)
+        listings = await self._list(before.id, is_purging=before.is_purging)
         await catalog.scan()
         await self._backups.note_restore(before, listings)
         record, keeps_files = catalog.datasets[name], catalog.keeps_files

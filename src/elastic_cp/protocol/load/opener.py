@@ -42,13 +42,14 @@ async def open_window(session: Session, parts: Parts, drafts: Drafts, request: O
     if request.shared_files:
         files = await received(session, request.shared_files, list[LocatedTiles])
         request = replace(request, files=ranges.meeting(files, request.block, request.form.grid.blocks))
+    read = [[(file.name, file.stored.checksum) for file in own.tiles.named()] for own in request.files]
     key = (
         request.block,
         request.form.grid,
         request.form.summed,
         question,
-        [own.tiles for own in request.files],
-    )
+        read,
+    )  # Holders change with repairs.
     pool = session.pool_for_loading(request.form.grid, request.rows)
 
     async def open_anew() -> tuple[Opened, Unsent]:

@@ -161,6 +161,8 @@ class ListAll(Request[dict[str, list[str]]], frozen=True):
 
     dataset: str
     """Its id."""
+    is_purging: bool = False
+    """Rows were erased or deleted, so the node must also forget the blocks that it keeps in memory."""
 
 
 class Remove(Request[None], frozen=True):

@@ -34,11 +34,16 @@ Listings: TypeAlias = Mapping[Member, Mapping[str, list[str]]]
 
 
 async def list_disks(
-    caller: Caller, members: Membership, dataset_id: str, timeout_s: float = TIMEOUT_S
+    caller: Caller,
+    members: Membership,
+    dataset_id: str,
+    timeout_s: float = TIMEOUT_S,
+    *,
+    is_purging: bool = False,
 ) -> Listings:
-    alive = members.alive()
+    alive, request = members.alive(), ListAll(dataset_id, is_purging)
     answers = await every(
-        members.while_alive(node, ask(caller, node.address, ListAll(dataset_id), timeout_s)) for node in alive
+        members.while_alive(node, ask(caller, node.address, request, timeout_s)) for node in alive
     )
     pairs = zip(alive, answers, strict=True)
     return {node: each for node, each in pairs if each is not None and not node.lacks_disk}

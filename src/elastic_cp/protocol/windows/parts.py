@@ -75,7 +75,7 @@ class Parts:
         self._small = weakref.WeakValueDictionary[tuple[str, int], Array]()
         self._repacking = asyncio.Lock()
         self.shared = SharedWindows(host)
-        store.on_dataset_sweep = self.shared.forget
+        store.on_purge = self.shared.forget
 
     async def get(self, request: GetParts) -> Array:
         if (data := await self._read_here(request.name, span := request.span)) is not None:

@@ -4,7 +4,7 @@ Rules:
 - A key names every file that was read, and files never change, so a kept block is never out of date.
 - Nobody writes to a kept block. Each job that takes one counts it against its own memory.
 - No job has reserved the memory of the others, so all go once the node uses half of what it may.
-- All go when a dataset's files are swept. An erasure is not done before that, so none outlasts it.
+- All go in the sweep after an erasure or a deletion, which is not done before that. Other sweeps leave them.
 """
 
 import asyncio
