@@ -70,7 +70,6 @@ async def test_a_small_job_runs_beside_a_large_one_and_a_large_one_waits(world):
         (2, 0),
         (None, 0),
     ]
-    await asyncio.sleep(allocation.CROWDED_FOR_S)
     await world.control.cancel(large)
     await users.until(world, lambda: world.records[waiting[0]].version, within_s=15)
     assert (len(machines(world, waiting[0])), world.records[waiting[1]].state) == (10, "queued")
@@ -87,7 +86,7 @@ async def test_a_large_job_leaves_room_for_the_leader_and_the_small_ones_that_ar
 
 
 @shared(25)
-async def test_a_large_job_leaves_room_in_a_lull_and_none_after_a_lone_trial(world):
+async def test_a_large_job_leaves_no_room_for_jobs_that_have_ended(world):
     async def machines_after(jobs):
         for job in [await training(world) for _ in range(jobs)]:
             await finished(world, job)
@@ -95,7 +94,7 @@ async def test_a_large_job_leaves_room_in_a_lull_and_none_after_a_lone_trial(wor
         await world.control.cancel(large)
         return len(machines(world, large))
 
-    assert [await machines_after(jobs) for jobs in (1, 2)] == [25, 25 - 25 // 2]
+    assert [await machines_after(jobs) for jobs in (1, 2)] == [25, 25]
 
 
 @shared(12)

@@ -102,7 +102,7 @@ class Roles:
         ) -> Shuffler:
             return of_keys if request.of_keys else shuffler
 
-        labeller, cells = Labeller(session, shuffler, drafts), cell_counts.CellTables(session, parts, drafts)
+        labeller = Labeller(session, shuffler, drafts)
         serving, working, keeping = Serving(session), Working(session), Keeping(session)
         searching, rewriting = Searching(session, searches), Rewriting(session, parts, drafts)
         self._repeatable: dict[type, Handler] = {
@@ -120,8 +120,6 @@ class Roles:
             load.GetSuperseded: of_keys.get_superseded,
             load.ReadStamps: lambda request: notes.read_stamps(reader, request.paths),
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
-            cell_counts.SumCells: cells.sum,
-            cell_counts.DropCells: cells.drop,
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
             GetShareDone: functools.partial(share_done, session),
@@ -168,8 +166,7 @@ class Roles:
                 ("block", "attempt"),
             ),
             PassOn: (functools.partial(pass_on, session), ("checksum",)),
-            cell_counts.CountCells: (cells.count, ()),
-            cell_counts.OpenCells: (cells.open, ("block",)),
+            cell_counts.OpenCells: (functools.partial(cell_counts.open_cells, session, drafts), ("block",)),
             OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
@@ -307,6 +304,7 @@ class Node:
             SumRows: self._reader.sum_rows,
             SearchKeys: self._reader.search_keys,
             **query_handlers(host, self._peers, self._reader, self._parts),
+            **cell_counts.CellTables(host, self._peers, self._parts).handlers(),
             listing.HashInput: self._reader.hash_input,
             load.HashFiles: self._reader.hash_files,
             reassigning.ListRanges: lambda request: range_transfer.list_ranges(

@@ -42,13 +42,13 @@ OTHER_LOSSES_COST = 8
 STORED_ROWS_A_ROW = 4
 """A dataset's rows are neither decoded nor sent, so a fit takes about as long for this many."""
 HEADROOM = 2
-"""A large job leaves this many times the nodes that small ones lately kept busy, and at most half of all."""
+"""A large job leaves this many times the nodes that small ones keep busy, and at most half of all."""
 MOST_SMALL_JOBS_A_NODE = PLACES_A_NODE // 2
 """Of one submitter."""
 SERVING_AS_JOBS = 2
 """The leader, and one node of each ledger host. Ten analysts' requests take up to two thirds of its core."""
 CROWDED_FOR_S = 30.0
-"""How long jobs that ran side by side count. A job cannot give nodes back, so it leaves room in a lull."""
+"""So long after jobs ran side by side, a small one takes no more nodes than it would in company."""
 LOAN_S = 10.0
 LONGEST_PAUSE_S = 1.0
 FIRST_IN_LINE = 6
@@ -132,6 +132,8 @@ class Claim:
     sources: Sequence[Source] = ()
     expected_rows: float = math.inf
     """By its dataset's record, until it has its sources."""
+    cells: float = math.inf
+    """At most, if its rows are counted where they lie. It is a guess until they have been."""
     wants_all: bool = False
     """The job has stalled on a share."""
     reads_on_slow: bool = False
@@ -193,9 +195,14 @@ class Claim:
     @property
     def rows(self) -> float:
         """Until its files are listed, a job may be of any size."""
-        if self.record.layout:
-            return self.record.layout.problem.totals.nnz + self.record.layout.repeats
-        return self.listed.rows if self.sources else self.expected_rows
+        if layout := self.record.layout:
+            return layout.problem.totals.nnz + (0 if layout.grid.is_counted else layout.repeats)
+        return min(self.cells, self.listed.rows if self.sources else self.expected_rows)
+
+    @property
+    def is_counted(self) -> bool:
+        """It then needs no node that has its input."""
+        return self.record.layout.grid.is_counted if self.record.layout else self.cells < math.inf
 
     @property
     def is_tiny(self) -> bool:
@@ -203,7 +210,7 @@ class Claim:
 
     @property
     def nodes_by_rows(self) -> float:
-        is_stored = self.record.pin or self.expected_rows < math.inf
+        is_stored = self.record.pin or min(self.expected_rows, self.cells) < math.inf
         return self.rows / ROWS_A_NODE / (STORED_ROWS_A_ROW if is_stored else 1)
 
 
@@ -221,8 +228,8 @@ class Allocation:
         self._places: tuple[float, dict[str, int]] = -math.inf, {}
         """Until when they count, and the waiting jobs' places."""
         self._loan_ends: dict[str, asyncio.TimerHandle] = {}
-        self._crowds: list[tuple[float, int]] = []
-        """When a job lately started beside others, and how many nodes the small ones then kept busy."""
+        self._crowded_at = -math.inf
+        """When a job last started beside others."""
         self.in_turn = asyncio.Lock()
         """Held while a share is written to the ledger."""
 
@@ -325,6 +332,18 @@ class Allocation:
     def is_large(self, claim: Claim) -> bool:
         return _is_large(claim, sum(node.works for node in self._members.usable()))
 
+    def is_counted(self, job: str) -> bool:
+        return self._line[job].is_counted
+
+    def keeps_share(self, job: str, cells: float) -> bool:
+        """Notes what a count has found, or infinity for none. A job that has outgrown its share loses it."""
+        claim = self._line[job]
+        guess, claim.cells = claim.cells, cells
+        if cells > 2 * guess:
+            claim.share, claim.expected_rows = None, math.inf
+        self._freed.notify()
+        return cells <= 2 * guess
+
     def lessons(self, job: str) -> Lessons:
         return self._line[job].lessons
 
@@ -375,12 +394,10 @@ class Allocation:
         ledgers = {node.host: node for node in everyone.workers if node.on_ledger_host}
         serving, taken = {node.id for node in (self._leader, *ledgers.values())}, _jobs_by_node(large)
 
-        counted = small if is_large or claim.only_removes else [claim, *small]
-        crowd = sum(_kept_busy(each, most, most) for each in counted)
-        self._crowds = [(at, nodes) for at, nodes in self._crowds if now() - at < CROWDED_FOR_S]
-        left = min(most // 2, HEADROOM * max([crowd, *(nodes for _, nodes in self._crowds)]))
-        room = most - (left if is_large else len(serving | taken.keys()))
-        is_crowded = bool(company or self._crowds) and not has_priority
+        crowd = sum(_kept_busy(each, most, most) for each in small) if is_large else 0
+        room = most - (min(most // 2, HEADROOM * crowd) if is_large else len(serving | taken.keys()))
+        was_crowded = not is_large and now() - self._crowded_at < CROWDED_FOR_S
+        is_crowded = (bool(company) or was_crowded) and not has_priority
         wanted = _wanted(claim, most, room if is_crowded else None)
         if claim.is_tiny and not claim.record.layout:  # Its search has `KEPT` trials at least.
             wanted = max(1, min(KEPT, (most - len(small_jobs)) // (1 + is_crowded)))
@@ -406,7 +423,7 @@ class Allocation:
             claim.is_asleep = False
             self._turns.start(claim.ticket, self._tickets())
             if any(other.share for other in company) and not claim.only_removes:
-                self._crowds.append((now(), crowd))
+                self._crowded_at = now()
             self._freed.notify()  # The next in line may fit too.
             self._sort_soon()
         claim.share = (
@@ -668,7 +685,7 @@ def _around(workers: list[Member], ranked: Sequence[Member], claim: Claim, slow:
     by_id, by_machine = {node.id: at for at, node in enumerate(ranked)}, defaultdict(list)
     for at, node in enumerate(ranked):
         by_machine[node.machine].append(at)
-    for holders, machines in claim.listed.places:
+    for holders, machines in () if claim.is_counted else claim.listed.places:
         ranks = {by_id[node] for node in holders if node in by_id}.union(
             *(by_machine[own] for own in machines)
         )

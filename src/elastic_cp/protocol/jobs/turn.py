@@ -49,6 +49,7 @@ class Turn:
         await cluster.members.changed.until(cluster.members.settled)
         if dataset := await self._dataset():
             claim.expected_rows = size_estimate.recorded_rows(dataset, writer.record)
+            claim.cells = size_estimate.guessed_cells(dataset, writer.record)
         if not (dataset or claim.is_tiny) or cluster.allocation.is_large(claim):
             claim.expected_rows = math.inf
             return

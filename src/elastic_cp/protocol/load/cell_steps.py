@@ -1,61 +1,82 @@
 """The coordinator's side of loading a dataset without its long mode. `cell_counts.py` is the nodes'."""
 
+import asyncio
+import contextlib
 import math
+import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Never, TypeVar
 
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import stored_format
-from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.core.mesh import Mesh, arrange
+from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import Inputs
-from elastic_cp.protocol.core.tasks import both, every
-from elastic_cp.protocol.epochs.handouts import hand_out
-from elastic_cp.protocol.epochs.view import View, by_node
+from elastic_cp.protocol.core.tasks import Scope, every, first
+from elastic_cp.protocol.core.timeline import span
+from elastic_cp.protocol.core.tree import WIDEST
+from elastic_cp.protocol.epochs.view import Recover, View, by_node, some
 from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
-from elastic_cp.protocol.load.cell_counts import CountCells, DropCells, OpenCells
+from elastic_cp.protocol.load.cell_counts import HELD_S, CountCells, HoldCells, OpenCells, ask_counters
 from elastic_cp.protocol.load.messages import Prepare
 from elastic_cp.protocol.load.sums import with_sums
+from elastic_cp.protocol.nodes.heartbeats import TICK_S
 from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.layout.grid import Grid
-from elastic_cp.tensor.layout.survey import estimate_sizes
+from elastic_cp.tensor.layout.survey import Survey, estimate_sizes
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 from elastic_cp.tensor.stored.cell_counter import columns_of_cells
 from elastic_cp.tensor.stored.window import Question
 
+T = TypeVar("T")
+
 MOST_LOSSES = 3
 """A count begins anew after each failure. After so many the rows are shuffled, which keeps its progress."""
+ROWS_A_COUNTER = 4_000_000
+"""A node gets further files until it has so many, since its table and its messages cost as much as they."""
 
 
 async def fill_blocks(view: View, inputs: Inputs) -> Grid | None:
     """Chooses the grid too. None where the rows must be shuffled."""
+
+    async def count_and_open(count: _Count) -> Grid | None:
+        if (survey := await count.survey(is_bound=True)) is None:
+            return None
+        if not survey.rows:
+            raise row_checks.no_entries(view, inputs)
+        _note_cells(view, entries := min(survey.rows, math.prod(estimate_sizes(survey, survey.rows))))
+        grid = replace(grid_choice.place_grid(view, _with_rows(inputs, entries), survey), is_counted=True)
+        await count.open(_with_rows(inputs, entries), grid, range(grid.blocks))
+        return grid
+
     if (
-        not (inputs.dataset and columns_of_cells(_question(view, inputs), inputs.schema.modes))
-        or view.writer.losses() >= MOST_LOSSES
+        inputs.dataset
+        and columns_of_cells(_question(view, inputs), inputs.schema.modes)
+        and view.writer.losses() < MOST_LOSSES
     ):
-        return None
-    view.writer.enter("shuffle")
-    survey, counted = await both(grid_choice.survey(view, inputs), _count(view, inputs, is_bound=True))
-    if survey is None:
-        raise row_checks.no_entries(view, inputs)
-    if counted is None:
-        return None
-    rows = sum(counted.values())
-    entries = min(rows, math.prod(estimate_sizes(survey, rows)))
-    if 2 * entries < rows:  # A busy label then has hardly more cells than any other.
-        survey = replace(survey, modes=tuple(own.without_heavy() for own in survey.modes))
-    grid = replace(grid_choice.place_grid(view, _with_rows(inputs, entries), survey), is_counted=True)
-    await _open(view, _with_rows(inputs, entries), grid, range(grid.blocks), list(counted))
-    return grid
+        view.writer.enter("shuffle")
+        if grid := await _counting(view, inputs, count_and_open):
+            return grid
+    _note_cells(view, math.inf)
+    return None
 
 
 async def fill_again(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[int]) -> None:
-    counted, layout = await _count(view, inputs, is_bound=False), view.writer.record.layout
-    assert layout
-    assert counted is not None
-    await _open(view, _with_rows(inputs, layout.problem.totals.nnz), grid, blocks, list(counted))
+    async def count_and_open(count: _Count) -> None:
+        assert view.writer.record.layout
+        await count.survey(is_bound=False)
+        await count.open(_with_rows(inputs, view.writer.record.layout.problem.totals.nnz), grid, blocks)
+
+    await _counting(view, inputs, count_and_open)
+
+
+def _note_cells(view: View, cells: float) -> None:
+    if not view.cluster.allocation.keeps_share(view.epoch.job, cells):
+        raise Recover
 
 
 def _question(view: View, inputs: Inputs) -> Question:
@@ -72,54 +93,97 @@ def _with_rows(inputs: Inputs, rows: int) -> Inputs:
     )
 
 
-async def _count(view: View, inputs: Inputs, *, is_bound: bool) -> dict[Member, int] | None:
-    """The rows that each node has counted. None if any would have too many cells."""
-    files = await view.cluster.host.threads.quick(lambda: _files_by_node(view, inputs))
-    asked, rows = await hand_out(view, files, _question(view, inputs)), shuffle_steps.rows_of(inputs)
-    view.go_on("loading")
-    mean = sum(own.rows for own in tile_files(inputs.sources)) / len(files) if is_bound else None
-    counting = view.each(files, lambda node: CountCells(view.epoch, asked, tuple(files[node]), rows, mean))
-    replies = await progress.showing(view, files, counting)
-    counted = {node: own for node, own in replies.items() if own is not None}
-    if len(counted) < len(replies):
-        await view.each(counted, lambda _: DropCells(view.epoch))
-        return None
-    return counted
+async def _counting(view: View, inputs: Inputs, work: Callable[["_Count"], Awaitable[T]]) -> T:
+    members = view.cluster.members
+    cut_off = {callee for _, callee in members.cuts(0.0)}
+    able = [
+        node for node in members.prompt() if node.works and members.is_usable(node) and node not in cut_off
+    ]
+    files = await view.cluster.host.threads.quick(lambda: _files_by_node(view, inputs, set(able)))
+    count = _Count(view, inputs, files, able if len(files) > WIDEST else [])
+    try:
+        return await first(work(count), count.keep_holding(), count.until_one_is_lost())
+    finally:
+        Scope().spawn(count.let_go())
 
 
-def _files_by_node(view: View, inputs: Inputs) -> dict[Member, list[LocatedTiles]]:
-    """Each goes to the least busy worker that holds it, unless that one has far more than its share."""
-    files, workers = tile_files(inputs.sources), set(view.workers)
+def _files_by_node(view: View, inputs: Inputs, able: set[Member]) -> dict[Member, list[LocatedTiles]]:
+    """Each goes to the least busy node that holds it. One that none could count soon is read from afar."""
+    files = tile_files(inputs.sources)
     found, rows = defaultdict[Member, list[LocatedTiles]](list), Counter[Member]()
-    most = 1.5 * sum(own.rows for own in files) / len(workers)
+    most = max(ROWS_A_COUNTER, 1.5 * sum(own.rows for own in files) / max(1, len(able)))
     for file in sorted(files, key=lambda own: -own.rows):
-        holders = [
-            node for node in view.inventory.of(file.file.name) if node in workers and rows[node] < most
-        ]
-        node = min(holders or view.workers, key=rows.__getitem__)
+        holders = [node for node in view.inventory.of(file.file.name) if node in able and rows[node] < most]
+        begun = [node for node in holders if 0 < rows[node] < ROWS_A_COUNTER]
+        node = min(begun or holders or able or view.workers, key=rows.__getitem__)
         found[node].append(ranges.locate_tiles(view, file))
         rows[node] += file.rows
     return dict(found)
 
 
-async def _open(
-    view: View, inputs: Inputs, grid: Grid, blocks: Iterable[int], counters: list[Member]
-) -> None:
-    spec, placed = view.spec, {block: view.blocks[block] for block in blocks}
-    form = with_sums(
-        RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, shuffle_steps.rows_of(inputs)), spec
-    )
-    places = stored_format.pack(({block: node.address for block, node in placed.items()}, view.mesh, []))
-    run, loss, addresses = view.writer.record.reading, spec.settings.loss, [node.address for node in counters]
-    prepare = Prepare(view.epoch, run, form, spec.options, loss, places, 0.0, squeeze=False)
-    await view.each(view.members, lambda _: prepare)
+class _Count:
+    """One count of the job's rows. Most of the nodes that do it may be outside the view."""
 
-    async def open_on(node: Member, own: list[int]) -> None:
-        for block in own:
-            first = block % len(addresses)  # Each block's tree has other inner nodes.
-            await view.call(
-                node, OpenCells(view.epoch, block, form, loss, addresses[first:] + addresses[:first])
-            )
+    def __init__(
+        self, view: View, inputs: Inputs, files: dict[Member, list[LocatedTiles]], relays: list[Member]
+    ) -> None:
+        self._view, self._inputs = view, inputs
+        self._files = {node.address: tuple(own) for node, own in files.items()}
+        self._mesh: Mesh | None = arrange(view.cluster.members.known(), relays) if relays else None
+        self._outsiders = sorted({*files, *relays}.difference(view.members), key=lambda node: node.id)
 
-    await every(open_on(node, own) for node, own in by_node(view.blocks, placed).items())
-    await view.each(counters, lambda _: DropCells(view.epoch))
+    async def survey(self, *, is_bound: bool) -> Survey | None:
+        """None if any node would have too many cells."""
+        view, inputs, quick = self._view, self._inputs, self._view.cluster.host.threads.quick
+        asked = await quick(lambda: stored_format.pack(_question(view, inputs)))
+        mean = sum(own.rows for own in tile_files(inputs.sources)) / len(self._files) if is_bound else None
+        request = CountCells(
+            view.epoch, view.writer.record.party, asked, {}, shuffle_steps.rows_of(inputs), mean
+        )
+        view.go_on("loading")
+        with span("call CountCells", calls=len(self._files)):
+            surveys = await self._ask(lambda own: replace(request, files={at: self._files[at] for at in own}))
+        return await quick(lambda: request.add(surveys))
+
+    async def open(self, inputs: Inputs, grid: Grid, blocks: Iterable[int]) -> None:
+        view, spec = self._view, self._view.spec
+        form = with_sums(
+            RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, shuffle_steps.rows_of(inputs)), spec
+        )
+        placed, loss = {block: view.blocks[block].address for block in blocks}, spec.settings.loss
+        places = stored_format.pack((placed, view.mesh, []))
+        prepare = Prepare(
+            view.epoch, view.writer.record.reading, form, spec.options, loss, places, 0.0, squeeze=False
+        )
+        await view.each(view.members, lambda _: prepare)
+
+        async def open_on(node: Member, own: list[int]) -> None:
+            for block in own:
+                await view.call(node, OpenCells(view.epoch, block, form, loss, list(self._files), self._mesh))
+
+        await every(open_on(node, own) for node, own in by_node(view.blocks, placed).items())
+
+    async def keep_holding(self) -> Never:
+        while True:
+            await asyncio.sleep(progress.ASK_EVERY_S)
+            self._view.writer.done = statistics.fmean(await self._hold(HELD_S))
+
+    async def let_go(self) -> None:
+        with contextlib.suppress(Refused):  # The tables then end by themselves.
+            await self._hold(0.0)
+
+    async def until_one_is_lost(self) -> Never:
+        """The epoch's monitor looks after the nodes of the view."""
+        members = self._view.cluster.members
+        while True:
+            silent = set(members.suspects())
+            if lost := [node.id for node in self._outsiders if node in silent or not members.is_alive(node)]:
+                raise Recover(f"no answer from {some(lost)}")
+            await members.changed.wait(TICK_S)
+
+    def _hold(self, seconds: float) -> Awaitable[list[float]]:
+        return self._ask(lambda own: HoldCells(self._view.epoch, own, seconds))
+
+    def _ask(self, request: Callable[[list[str]], Request[T]]) -> Awaitable[list[T]]:
+        cluster = self._view.cluster
+        return ask_counters(cluster.peers, cluster.host.me.address, self._files, self._mesh, request)

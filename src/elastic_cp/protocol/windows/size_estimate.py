@@ -6,6 +6,7 @@ from datetime import date
 
 from msgspec.structs import replace
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Source
 from elastic_cp.protocol.core.tasks import every
@@ -14,10 +15,13 @@ from elastic_cp.protocol.listing.messages import SurveyPiece
 from elastic_cp.protocol.listing.readers import in_turns
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.stored import schemas
 from elastic_cp.tensor.stored.batches import BATCH_ROWS
 
 LEAST_SHARE = 1 / 32
 """A row that is left out is still read."""
+USUAL_CELLS = 16_000_000
+"""Of a tensor without the long mode. One with over twice as many is counted again, for a larger share."""
 SAMPLED_FILES = 4
 LEAST_SAMPLED_ROWS = 4 * SAMPLED_FILES * BATCH_ROWS
 
@@ -28,6 +32,20 @@ def recorded_rows(dataset: DatasetRecord, job: JobRecord) -> float:
     options = job.spec.options
     rows = dataset.rows if options.dated_by else _rows_between(dataset, options)
     return math.inf if job.lists and rows >= LEAST_SAMPLED_ROWS else rows
+
+
+def guessed_cells(dataset: DatasetRecord, job: JobRecord) -> float:
+    """Infinity, unless the job has so many rows that it matters, and they can probably be counted by cell."""
+    assert job.spec is not None
+    options, stored = job.spec.options, dataset.schema
+    if stored is None or stored.value or min(dataset.rows, recorded_rows(dataset, job)) <= USUAL_CELLS:
+        return math.inf
+    try:
+        modes = schemas.for_job(dataset.name, stored, options).modes if options.modes else stored.modes
+    except InputError:  # The job's first epoch says so.
+        return math.inf
+    long_column = stored.modes[dataset.long_mode].source.lower()
+    return math.inf if any(mode.source.lower() == long_column for mode in modes) else USUAL_CELLS
 
 
 def _rows_between(dataset: DatasetRecord, options: InputOptions) -> int:
@@ -41,7 +59,11 @@ async def kept_share(
     """The record has each day's rows. What a filter keeps takes a sample."""
     options, files = view.spec.options, [own.tiles for own in inputs.sources if own.tiles]
     rows = sum(own.rows for own in files)
-    if options.where and rows >= LEAST_SAMPLED_ROWS:
+    if (
+        options.where
+        and rows >= LEAST_SAMPLED_ROWS
+        and not view.cluster.allocation.is_counted(view.epoch.job)
+    ):
         return await _sampled(view, await located())
     own, stored = inputs.schema.dated_mode, dataset.schema and dataset.schema.dated_mode
     if not (stored and (options.since or options.until)) or (own or stored).source != stored.source:

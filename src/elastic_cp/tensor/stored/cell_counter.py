@@ -21,7 +21,7 @@ def columns_of_cells(question: Question, modes: Sequence[Mode]) -> dict[str, int
     """The stored column of each axis. None unless each row counts 1 and short columns give all modes."""
     schema, columns = question.schema, {}
     dated = schema.dated_mode and question.column_of(schema.dated_mode)
-    for mode in sorted(modes, key=lambda mode: not mode.time_part):
+    for mode in modes:
         if (column := question.column_of(mode)) is None or (mode.time_part and column != dated):
             return None
         columns[axis_of(mode)] = column
@@ -31,21 +31,25 @@ def columns_of_cells(question: Question, modes: Sequence[Mode]) -> dict[str, int
 class CellCounter:
     def __init__(self, window: Window, modes: Sequence[Mode]) -> None:
         """Takes no memory for the cells until the first rows come."""
-        self._window, self._labels, places = window, dict[str, Labels](), dict[int, Array]()
-        for axis, column in (columns_of_cells(window.question, modes) or {}).items():
+        self._window, labels, places = window, dict[str, Labels](), dict[int, Array]()
+        columns = columns_of_cells(window.question, modes) or {}
+        for axis, column in columns.items():
             codes = np.unique(np.concatenate([own[column] for own in window.codes]))
             listed = window.lists[column].take(codes := codes[codes != LEFT_OUT])
             if axis == QUARTERS:
                 listed = Labels(first_quarters(listed.values, modes))
             places[column] = np.zeros(len(window.lists[column]) + 1, np.int64)
-            self._labels[axis], places[column][codes] = listed.in_hash_order()
+            labels[axis], places[column][codes] = listed.in_hash_order()
             if axis == QUARTERS:  # So that a week's cells lie together.
                 quarters, rows = np.unique(listed.values, return_inverse=True)
-                self._labels[axis], places[column][codes] = Labels(quarters), rows
+                labels[axis], places[column][codes] = Labels(quarters), rows
+        # A grid cuts the longest axis, so with that one first a block's cells lie in long runs.
+        self._labels = dict(sorted(labels.items(), key=lambda each: -len(each[1])))
         self._shape = tuple(map(len, self._labels.values()))
         self.cells = math.prod(self._shape)
         self._offsets = {
-            at: own * math.prod(self._shape[n + 1 :]) for n, (at, own) in enumerate(places.items())
+            columns[axis]: places[columns[axis]] * math.prod(self._shape[at + 1 :])
+            for at, axis in enumerate(self._labels)
         }
         self._low_bytes: Array | None = None
         self._carries: list[Array] = []

@@ -1,39 +1,72 @@
 """Rows counted by cell, in a dense table, which stands for them where no mode is long.
 
 Rules:
-- The table has an axis for each column that modes are made from. That of the dated column comes first. It
-  has hours, or quarters of an hour if a mode needs them, so the sums by day and hour follow from it too.
+- The table has an axis for each column that modes are made from, in any order. That of the dated column has
+  hours, or quarters of an hour if a mode needs them, so the sums by day and hour follow from it too.
 - Counts are whole numbers, so the order in which tables are added changes nothing.
+- A table that is mostly empty travels as `SparseCounts`, at about two bytes for each cell that has rows.
 """
 
+import functools
 from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.days.calendar import DayHours
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.layout.survey import Survey, survey
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Batch, Mode, Schema
-from elastic_cp.tensor.sums.tables import Table, joined
+from elastic_cp.tensor.sums.tables import joined
 
 QUARTERS = "%quarter"
 """The dated column's axis. Its labels count quarters of an hour from 1970."""
 CELLS_A_BATCH = 1 << 21
+BYTES_A_STEP_WORTH = 4
+"""Of a dense table. A step has only two, but takes longer to make and to add."""
 _QUARTERS_AN_HOUR = 4
 
 
-class CellCounts(msgspec.Struct, frozen=True, eq=False):
+class SparseCounts(msgspec.Struct, frozen=True, eq=False, tag=True):
+    labels: dict[str, Labels]
+    steps: np.ndarray
+    """Pairs of bytes: how many cells to move on, and what to add there."""
+    largest: int
+    unsent: Unsent
+
+
+class CellCounts(msgspec.Struct, frozen=True, eq=False, tag=True):
     labels: dict[str, Labels]
     """By axis. Some may have no row."""
     counts: np.ndarray
     unsent: Unsent = Unsent()
+
+    @property
+    def largest(self) -> int:
+        return int(self.counts.max(initial=0))
+
+    def compact(self) -> "CellCounts | SparseCounts":
+        """The form in which it is quickest to send."""
+        counts, made = self.counts, np.zeros(1, np.int64)
+        steps = np.empty((counts.nbytes // BYTES_A_STEP_WORTH, 2), np.uint8)
+        call("counts_to_steps", counts, counts.itemsize, counts.size, steps, len(steps), made)
+        return self if made[0] < 0 else SparseCounts(self.labels, steps[: made[0]], self.largest, self.unsent)
+
+    def survey(self, schema: Schema) -> Survey:
+        """Of its labels alone. A busy label has hardly more cells than any other, so none is heavy."""
+        columns = [_labels_of(self.labels[axis_of(mode)], mode) for mode in schema.modes]
+        found = survey(Batch(columns, np.ones(1, np.uint8)), schema)
+        modes = tuple(replace(own.without_heavy(), texts=None) for own in found.modes)
+        return replace(found, rows=int(self.counts.sum(dtype=np.int64)), modes=modes)
 
     def of_block(self, schema: Schema, grid: Grid, block: int) -> "CellCounts":
         """The cells that lie in one block of the grid."""
@@ -67,7 +100,9 @@ class CellCounts(msgspec.Struct, frozen=True, eq=False):
 
     def hours(self) -> DayHours:
         """Of a table that has dates."""
-        rows = self.counts.sum(axis=tuple(range(1, self.counts.ndim)), dtype=np.int64)
+        at = list(self.labels).index(QUARTERS)
+        rows = self.counts.sum(tuple(range(at)), np.int64) if at else self.counts
+        rows = rows.sum(tuple(range(1, rows.ndim)), np.int64)
         return hours_of_quarters(self.labels[QUARTERS].values, rows, rows.astype(np.float64))
 
 
@@ -81,22 +116,27 @@ def first_quarters(quarters: Array, modes: Sequence[Mode]) -> Array:
     return np.asarray(quarters // step * step)
 
 
-def total(parts: Sequence[CellCounts]) -> CellCounts:
+def total(parts: Sequence[CellCounts | SparseCounts]) -> CellCounts:
     """Of one table or more, with the same axes."""
-    if len(parts) == 1:
+    if len(parts) == 1 and isinstance(parts[0], CellCounts):
         return parts[0]
     labels = {axis: joined(axis, [part.labels[axis] for part in parts]) for axis in parts[0].labels}
-    most = sum(int(part.counts.max(initial=0)) for part in parts)
-    counts = np.zeros(tuple(map(len, labels.values())), np.min_scalar_type(most))
-    for part in (part for part in parts if part.counts.size):
-        (_, places), *others = ((axis, part.labels[axis].positions_in(own)) for axis, own in labels.items())
-        table = Table(tuple(labels), part.counts)
-        for axis, rows in others:
-            table = table.spread(axis, rows, len(labels[axis]))
-        if np.array_equal(places, np.arange(len(counts))):
-            np.add(counts, table.values, out=counts, casting="unsafe")
-        else:  # Nodes may have other weeks, so spreading this axis could multiply the work.
-            counts[places] += table.values.astype(counts.dtype, copy=False)
+    counts = np.zeros(tuple(map(len, labels.values())), np.min_scalar_type(sum(own.largest for own in parts)))
+    strides = {axis: own // counts.itemsize for axis, own in zip(labels, counts.strides, strict=True)}
+    for part in parts:
+        is_alike = list(part.labels) == list(labels) and all(
+            map(Labels.equals, *map(dict.values, (part.labels, labels)))
+        )
+        if is_alike and isinstance(part, CellCounts):
+            np.add(counts, part.counts, out=counts, casting="unsafe")
+            continue
+        rows, *others = (strides[axis] * own.positions_in(labels[axis]) for axis, own in part.labels.items())
+        columns = functools.reduce(np.add.outer, others, np.zeros(1, np.int64)).reshape(-1)
+        places = rows, len(rows), columns, len(columns), counts, counts.itemsize
+        if isinstance(part, SparseCounts):
+            call("counts_add_steps", part.steps, len(part.steps), *places)
+        else:
+            call("counts_add_cells", part.counts, part.counts.itemsize, *places)
     return CellCounts(labels, counts, sum((part.unsent for part in parts), Unsent()))
 
 
