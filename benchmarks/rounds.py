@@ -1,6 +1,6 @@
 """What the coordination of the weekly job costs on hundreds of one-core machines, in the simulator.
 
-    python benchmarks/rounds.py FOLDER [--machines 500] [--steps files add window refresh] [--profile PHASE]
+    python benchmarks/rounds.py FOLDER [--machines 500] [--steps files add window refresh] [--until KIND]
 
 The production nodes fit real taps, but a hundredth of the usual rows. Each node's work takes as long in
 simulated time as it does on this computer, on one core of its own, and each message costs both ends some of
@@ -17,7 +17,6 @@ import gc
 import logging
 import os
 import pickle
-import pstats
 import sys
 import time
 from collections import Counter, defaultdict, deque
@@ -25,6 +24,7 @@ from datetime import date, timedelta
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
@@ -260,6 +260,21 @@ def merged(rounds):
     return found
 
 
+def show_spans(world, job, began):
+    """Each node's first of each name."""
+    by_name = defaultdict(dict)
+    for place in world.places:
+        for span in place.node._timelines.spans(job):
+            by_name[span.name].setdefault(place.id, (span.start - began, span.end - began))
+    print("nodes  half began  half ended  90% ended  all ended  span")
+    for name, spans in sorted(by_name.items(), key=lambda item: min(item[1].values())):
+        if len(spans) > 1:
+            starts, ends = np.array(list(spans.values())).T
+            times = np.median(starts), *np.quantile(ends, [0.5, 0.9, 1])
+            last = max(spans, key=lambda node: spans[node][1])
+            print(f"{len(spans):5}", *(f"{own:10.3f} " for own in times), f"{name}, last on {last}")
+
+
 def show(world, record, began, busy_s):
     print("   from  seconds  alone before  round")
     reached = began
@@ -267,6 +282,7 @@ def show(world, record, began, busy_s):
         gap = f"{start - reached:12.3f}" if start - reached > SHOWN_S else " " * 12
         print(f"{start - began:7.3f} {end - start:8.3f}  {gap}  {name}" + f" x{calls}" * (calls > 1))
         reached = max(reached, end)
+    show_spans(world, record.id, world.leader.wall_clock() - world.now + began)
     print("phases:", ", ".join(f"{own.name} {own.end - own.start:.2f}" for own in record.phases))
     spent = sorted(busy_s.values())
     print(f"processor seconds: the leader {busy_s[world.leader.process]:.2f}, ", end="")
@@ -277,25 +293,20 @@ def show(world, record, began, busy_s):
 
 
 async def run_step(world, args, step, number):
-    submission, profile = job_of(step, args.folder, number), cProfile.Profile()
-    await asyncio.sleep(3)
+    submission, scheduler = job_of(step, args.folder, number), world.scheduler
+    await asyncio.sleep(1)
     gc.collect()
-    for counted in (world.rounds, world.messages, world.scheduler.busy_s):
+    for counted in (world.rounds, world.messages, scheduler.busy_s):
         counted.clear()
-    if args.profile and step == args.steps[-1]:
-        world.scheduler.profiled = {
-            world.place(args.profile).process if "." in args.profile else world.leader.process: profile
-        }
+    places = {name: world.leader if name == "leader" else world.place(name) for name in args.profile}
+    scheduler.profiled = {place.process: cProfile.Profile() for place in places.values()}
     began, job = world.now, await world.control.submit(*submission)
-    while not (
-        (record := world.records[job]).ended or (args.only_load and record.layout and not record.is_changing)
-    ):
+    while not ((record := world.records[job]).ended or any(own[2] == args.until for own in world.rounds)):
         await asyncio.sleep(0.005)
     print(f"\n{step}: {record.state} {record.reason or ''} after {world.now - began:.2f} s")
-    show(world, record, began, world.scheduler.busy_s)
-    if world.scheduler.profiled:
-        world.scheduler.profiled = {}
-        pstats.Stats(profile).sort_stats("cumtime").print_stats("elastic_cp", 90)
+    show(world, record, began, scheduler.busy_s)
+    for name, place in places.items():
+        scheduler.profiled.pop(place.process).dump_stats(args.folder / f"{step}-{name}.pstats")
     await world.control.delete(job)
     if step == "add":
         await asyncio.sleep(3)
@@ -309,7 +320,7 @@ def main():
     parser.add_argument(
         "--steps", nargs="+", choices=("files", "add", "window", "refresh"), default=["add", "refresh"]
     )
-    parser.add_argument("--only-load", action="store_true", help="end each fit once it is loaded")
+    parser.add_argument("--until", metavar="KIND", help="end each job after such a round, such as Serve")
     parser.add_argument(
         "--profile", metavar="NODE", help="in the last step: `leader`, or a name such as m7.0"
     )

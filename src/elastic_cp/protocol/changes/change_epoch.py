@@ -3,12 +3,15 @@
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import claims, intent, next_version
+from elastic_cp.protocol.changes.add import add_steps
 from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.next_version import NextVersion
 from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.core.tasks import beside
 from elastic_cp.protocol.epochs.view import Recover, View
+from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import current, existing
 
 
@@ -25,9 +28,11 @@ class Changing:
             raise Recover
         if not view.spec.inputs:
             existing(change.dataset, await current(view.cluster.registry, change.dataset))
-        if claims.committed(claimed := await claims.claim(view, change.dataset), view.epoch.job):
-            return cls(Intent(view, change, claimed, claimed))
-        return cls(await intent.of(view, change, claimed))
+        with beside(add_steps.listed(view)) as listing:
+            if claims.committed(claimed := await claims.claim(view, change.dataset), view.epoch.job):
+                return cls(Intent(view, change, claimed, claimed))
+            await ranges.find(view, claimed.current_files())
+            return cls(await intent.of(view, change, claimed, listing))
 
     async def finish(self) -> None:
         view, change, claimed = self._view, self._intent.change, self._intent.claimed

@@ -78,8 +78,8 @@ class Intent:
         )
 
 
-async def of(view: View, change: Change, claimed: DatasetRecord) -> Intent:
-    """Reads the dataset's notes, lists an add's files, and refuses what can be refused without their rows."""
+async def of(view: View, change: Change, claimed: DatasetRecord, listing: add_steps.Listing) -> Intent:
+    """Reads the dataset's notes, plans an add, and refuses what can be refused without their rows."""
     if undone.REPEATS_NOTE in view.spec.notes:  # It takes its digests from this dataset's receipts.
         change = replace(change, salt=claimed.salt)
     claimed = await lists.opened(view, claimed)
@@ -91,7 +91,7 @@ async def of(view: View, change: Change, claimed: DatasetRecord) -> Intent:
     own = Intent(view, change, claimed, claimed, notes, notes)
     if is_reopened:  # Its files are read again when they are next added.
         own.dataset, own.notes = dropped_days.without_rows(claimed), replace(notes, added=())
-    await (_plan_add(own) if view.spec.inputs else _plan_erasure(own))
+    await (_plan_add(own, listing) if view.spec.inputs else _plan_erasure(own))
     dataset = own.dataset
     columns = own.inputs.schema if own.inputs else existing(dataset.name, dataset)[1].schema
     dropped_days.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
@@ -103,7 +103,7 @@ async def of(view: View, change: Change, claimed: DatasetRecord) -> Intent:
     return own
 
 
-async def _plan_add(own: Intent) -> None:
+async def _plan_add(own: Intent, listing: add_steps.Listing) -> None:
     view, dataset = own.view, own.dataset
     given = await view.cluster.host.threads.compute(
         lambda: filter_erasure.without(as_said(view), dataset.options.unlisted, dataset.salt)
@@ -113,7 +113,7 @@ async def _plan_add(own: Intent) -> None:
     await complete_options(view, options)
     await late_options.refuse(view, own.dataset)
     own.dataset = file_order.as_told(own.dataset, own.notes, own.change, options)
-    own.inputs, own.notes = await add_steps.planned(view, own.dataset, own.notes)
+    own.inputs, own.notes = await add_steps.planned(view, own.dataset, own.notes, listing)
 
 
 async def _plan_erasure(own: Intent) -> None:

@@ -18,8 +18,8 @@ from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.removal import dropped_days, erase_steps, tombstones
 from elastic_cp.protocol.changes.verdicts import spellings
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized, TileFile
-from elastic_cp.protocol.load import grid_choice, shuffle_steps
-from elastic_cp.protocol.windows import ranges
+from elastic_cp.protocol.core.tasks import beside
+from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.layout.grid import Grid
@@ -86,16 +86,21 @@ async def _write_files(intent: Intent, defers: bool) -> _Written:
     columns = schemas.as_stored(inputs.schema, dataset.schema, listed) if inputs else dataset.schema
     assert columns is not None
     columns, before = dropped_days.planned(dataset, change, view.spec.options, columns)
-    await ranges.find(view, dataset.current_files())
-    if inputs:
-        grid, read = await new_rows.gather(intent, inputs)
-    else:
+    if not inputs:
         grid = grid_choice.place_ranges(view, columns, dataset.long_mode, dataset.tile_files, dataset.rows)
-        read = []
         view.go_on("loading")
+        return await _write_ranges(intent, columns, grid, before, [], defers)
+    grid, read = await new_rows.gather(intent, inputs)
+    with beside(_write_ranges(intent, columns, grid, before, read, defers)) as writing:
+        await row_checks.require_one_state(view, inputs, grid)
+        return await writing
 
+
+async def _write_ranges(
+    intent: Intent, columns: Schema, grid: Grid, before: date | None, read: Sequence[Added], defers: bool
+) -> _Written:
+    view, change, kept = intent.view, intent.change, intent.kept
     view.writer.enter("build")
-    kept = intent.kept
     plan, added = await view.cluster.host.threads.compute(lambda: _plan(intent, columns, grid, before, read))
     with_erased, absent = await write_steps.find_erased(view, kept, plan, change)
     with_erased, to_tombstone = await tombstones.chosen(view, kept, change, with_erased)
@@ -104,7 +109,7 @@ async def _write_files(intent: Intent, defers: bool) -> _Written:
         kept,
         plan,
         with_erased=with_erased,
-        matches=bool(inputs and (columns.key or intent.guards_overlaps)),
+        matches=bool(intent.inputs and (columns.key or intent.guards_overlaps)),
         tombstoned=to_tombstone,
         erases=bool(change.erases),
         defers=defers,

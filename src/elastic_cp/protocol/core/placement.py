@@ -1,5 +1,6 @@
 """Which node gets which block, shard and copy. Pure functions."""
 
+import functools
 import itertools
 import math
 from collections import Counter, defaultdict, deque
@@ -82,7 +83,15 @@ def replica_holders(
     Those two are the others of its triple if they can be. Machines that are only `known` keep their places.
     `topology` is the cluster's, where `members` are only a part of it.
     """
-    topology = topology or Topology(members)
+    chosen = _replica_holders(tuple(members), tuple(known), topology or Topology(members))
+    return {node: list(own) for node, own in chosen.items()}
+
+
+@functools.lru_cache(maxsize=8)
+def _replica_holders(
+    members: tuple[Member, ...], known: tuple[Member, ...], topology: Topology
+) -> dict[str, list[Member]]:
+    """It takes 20 ms for 500 machines, which seldom change between two epochs."""
     present = {nodes[0].machine: nodes for nodes in by_machine(members)}
     groups = [
         [present[name][0] for name in group if name in present] for group in copysets([*known, *members])

@@ -161,7 +161,7 @@ class Threads(Protocol):
         """As `compute`, for work in users' folders. It may never end, so it takes no thread from others."""
 
 
-class Member(msgspec.Struct, frozen=True, kw_only=True):
+class Member(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     """One start of one node."""
 
     id: str

@@ -70,11 +70,11 @@ async def first_found(work: Iterable[Awaitable[T | None]]) -> T | None:
 
 
 @contextlib.contextmanager
-def beside(work: Awaitable[object]) -> Iterator[None]:
-    """Runs it for as long as the block does. Its outcome is dropped."""
+def beside(work: Awaitable[T]) -> Iterator["asyncio.Future[T]"]:
+    """Runs it for as long as the block does. Its outcome is dropped, unless the block awaits it."""
     task = asyncio.ensure_future(work)
     try:
-        yield
+        yield task
     finally:
         abandon(task)
 

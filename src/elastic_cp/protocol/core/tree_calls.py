@@ -13,14 +13,14 @@ import contextlib
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from msgspec.structs import astuple
 
 from elastic_cp.protocol.core import codec
-from elastic_cp.protocol.core.peers import Peers
+from elastic_cp.protocol.core.peers import Caller, Peers, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.stored_format import pack, unpack
 from elastic_cp.protocol.core.tasks import Scope, abandon, every, first, now
@@ -165,9 +165,41 @@ class Downward:
                     replies[index] = codec.loads(got, calls[index][1].reply_type)
             await every(directly(index) for index, got in found.items() if got is None)
 
+        await self._by_groups(paths, through, directly)
+        return [replies[index] for index in sorted(replies)]
+
+    async def ask_all(
+        self, addresses: Sequence[str], request: Request[T], timeout_s: float
+    ) -> list[T | None]:
+        """As `ask` for each, with a task for each group and not for each node."""
+        paths, body = list(map(self._path, addresses)), (type(request).__name__, codec.dumps(request))
+        replies = dict[int, T | None]()
+
+        async def directly(index: int) -> None:
+            replies[index] = await ask(self._peers, addresses[index], request, None)
+
+        async def through(indices: list[int]) -> None:
+            def settle(found: Replies) -> None:
+                for index, got in zip(indices, found, strict=True):
+                    if got:
+                        replies[index] = codec.loads(got, request.reply_type)
+
+            settle(await self._forwarder.pass_down([(paths[at], body) for at in indices], early=settle))
+            await every(directly(index) for index in indices if index not in replies)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._by_groups(paths, through, directly)
+        return list(map(replies.get, range(len(addresses))))
+
+    async def _by_groups(
+        self,
+        paths: Sequence[Path],
+        through: Callable[[list[int]], Awaitable[None]],
+        directly: Callable[[int], Awaitable[None]],
+    ) -> None:
         hops = [path[0] if path[0] in self._speakers else None for path in paths]
         await every(through(group) if hops[group[0]] else directly(group[0]) for group in _grouped(hops))
-        return [replies[index] for index in sorted(replies)]
 
     async def _call(
         self, address: str, request: Request[T], directly: Callable[[str, Request[T]], Awaitable[T]]
@@ -199,6 +231,15 @@ class Downward:
             await first(send(), asyncio.wait(answers))
         finally:
             settle([b""] * len(answers))  # Their callers go directly.
+
+
+async def ask_each(
+    caller: Caller, nodes: Iterable[Member], request: Request[T], timeout_s: float
+) -> list[T | None]:
+    """As `ask` for each."""
+    if isinstance(caller, Downward):
+        return await caller.ask_all([node.address for node in nodes], request, timeout_s)
+    return await every(ask(caller, node.address, request, timeout_s) for node in nodes)
 
 
 def _grouped(hops: Sequence[str | None]) -> list[list[int]]:

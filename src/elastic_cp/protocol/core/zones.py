@@ -44,6 +44,13 @@ class Topology:
         self._places = {name: place for place, name in enumerate(names)}
         self._is_one_host = len({member.host for member in usable}) == 1
         self.only_zone = only_zone(usable)
+        self._key = tuple(names), by_names, self._is_one_host, self.only_zone
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Topology) and self._key == other._key
+
+    def __hash__(self) -> int:
+        return hash(self._key)
 
     def domain(self, member: Member) -> Domain:
         return member.zone, "" if member.zone and not self.only_zone else member.machine

@@ -22,8 +22,8 @@ from elastic_cp.protocol.epochs.view import View
 T = TypeVar("T")
 
 FAN_OUT = 4
-ENCLOSED_BYTES = 1024
-"""A smaller value travels in each request."""
+ENCLOSED_BYTES = 8 << 10
+"""A smaller value travels in each request. That spares a round, on connections that may not be open yet."""
 
 
 class Handout(msgspec.Struct, frozen=True, array_like=True):

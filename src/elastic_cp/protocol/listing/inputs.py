@@ -109,13 +109,14 @@ async def _list(view: View) -> tuple[list[Source], set[search.Manifest]]:
     known = [presence.member for presence in view.cluster.members.nodes.values()]
     one_disk = placement.share_a_host(known) and len(view.workers) == len(known) and not view.hung
     is_one_place = one_disk or all(map(objects.is_url, view.spec.inputs))
-    if is_one_place or await _is_widely_shared(view):
+    memory = await recall(view)
+    if is_one_place or _is_widely_shared(view, memory):
         working, prompt = {node.machine for node in view.workers}, set(view.cluster.members.prompt())
         others = [node for node in _listers(view) if node.machine not in working and node in prompt]
         listed, claimed = await list_in_shares(view, () if is_one_place else others)
-        if listed and await _are_folders_in_order(view):
+        if listed and await _are_folders_in_order(view, memory):
             return list(map(Source, listed)), claimed
-    found = await _find(view, m.ListInputs(view.spec.inputs))
+    found = await _find(view, m.ListInputs(view.spec.inputs), memory)
     if (sources := found.whole()) is None:
         waited_for = found.waited_for()
         hung = [node for node in _listers(view) if node.machine in view.hung.keys() & waited_for]
@@ -135,11 +136,11 @@ async def _list(view: View) -> tuple[list[Source], set[search.Manifest]]:
     return sources, found.manifests
 
 
-async def _is_widely_shared(view: View) -> bool:
+def _is_widely_shared(view: View, memory: Memory) -> bool:
     """Whether many machines would open the same files, by what is declared of the folders."""
     if view.hung or len({node.machine for node in view.workers}) < FEWEST_SHARING_MACHINES:
         return False
-    declared = view.cluster.host.declared.changed_by((await recall(view)).record.changes).folders
+    declared = view.cluster.host.declared.changed_by(memory.record.changes).folders
 
     def is_shared(pattern: str) -> bool:
         near = [
@@ -152,17 +153,17 @@ async def _is_widely_shared(view: View) -> bool:
     return all(map(is_shared, view.spec.inputs))
 
 
-async def _are_folders_in_order(view: View) -> bool:
+async def _are_folders_in_order(view: View, memory: Memory) -> bool:
     """A listing in shares looks at no stamps."""
     if not is_in_data_folders(view):
         return True
-    verdict = (await _find(view, m.ListInputs(view.spec.inputs, most_files=1))).verdict
+    verdict = (await _find(view, m.ListInputs(view.spec.inputs, most_files=1), memory)).verdict
     return not (verdict.awaited or verdict.unseen or verdict.refusals or verdict.troubles)
 
 
-async def _find(view: View, request: m.ListInputs) -> Found:
+async def _find(view: View, request: m.ListInputs, memory: Memory) -> Found:
     """A slow or silent machine is not asked if the listing would be whole with that machine down."""
-    memory, members = await recall(view), view.cluster.members
+    members = view.cluster.members
 
     async def find_on(asked: list[Member]) -> Found:
         answers = await _ask_each_machine(view, asked, request, memory)

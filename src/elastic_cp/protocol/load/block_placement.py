@@ -9,7 +9,9 @@ Rules:
   ample room. Else the job waits for it, and fills no further disks.
 """
 
+import functools
 import heapq
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
@@ -44,6 +46,12 @@ def spillable_bytes(blocks: Sequence[needs.Memory], *, is_loaded: bool) -> int:
 
 def least_bytes(nodes: Sequence[Sequence[needs.Memory]], has_bytes: int, *, in_turn: bool) -> int:
     """The peak of a host's nodes if they spill all they can. `in_turn`: each builds one block at a time."""
+    return _least_bytes(tuple(map(tuple, nodes)), has_bytes, in_turn)
+
+
+@functools.lru_cache(maxsize=1024)
+def _least_bytes(nodes: tuple[tuple[needs.Memory, ...], ...], has_bytes: int, in_turn: bool) -> int:
+    """Before a load all blocks have one estimate, and so hundreds of hosts have one answer."""
 
     def of(blocks: Sequence[needs.Memory]) -> list[needs.Memory]:
         least = sorted((each.least() for each in blocks), key=lambda each: -each.building)
@@ -99,9 +107,8 @@ def is_given_up(view: View, count: int) -> bool:
 
 def workers_to_cut_for(view: View) -> list[Member]:
     """Empty if every cut is known not to fit."""
-    lessons, choices = _lessons(view), [view.workers]
-    for by_block in lessons.needs.values():
-        choices.append(roomy(view, by_block))
+    lessons = _lessons(view)
+    choices = itertools.chain([view.workers], (roomy(view, by_block) for by_block in lessons.needs.values()))
     for workers in filter(None, choices):
         if (count := lessons.cuts.get(_ids(workers))) is None or not has_no_room(view, count):
             return workers

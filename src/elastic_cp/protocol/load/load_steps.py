@@ -54,7 +54,7 @@ async def load(view: View, inputs: Inputs) -> None:
     grid = await _fill_blocks(view, _as_loaded(view, inputs))
 
     writer.enter("labels")
-    unchanged = row_checks.require_one_state(view, inputs, row_checks.earlier_receipts(view, grid))
+    unchanged = row_checks.require_one_state(view, inputs, grid)
     sharding, _ = await both(_plan_shards(view, grid, shuffle_steps.rows_of(inputs)), unchanged)
 
     writer.enter("build")

@@ -96,8 +96,14 @@ class ReadOrder(msgspec.Struct, frozen=True, array_like=True):
     """The rows before this are passed over."""
 
 
-class Shuffle(Request[int], frozen=True):
-    """Answered with the number of rows, once each has reached its block, as have those of earlier answers."""
+class Shuffled(msgspec.Struct, frozen=True, array_like=True):
+    rows: int
+    digests: dict[str, str]
+    """By path."""
+
+
+class Shuffle(Request[Shuffled], frozen=True):
+    """Answered once each row has reached its block, as have those of earlier answers."""
 
     epoch: Epoch
     bundle: int
@@ -107,6 +113,8 @@ class Shuffle(Request[int], frozen=True):
     of_keys: bool = False
     reads_ahead: bool = False
     """It may be answered while rows are on their way. A later one without this must then follow."""
+    hashes: bool = False
+    """Whether to hash the files whose last pieces it reads, unless they are objects."""
 
 
 class Lent(msgspec.Struct, frozen=True):

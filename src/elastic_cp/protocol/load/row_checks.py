@@ -23,18 +23,20 @@ from elastic_cp.tensor.scatter.receipts import Receipts, Unsent
 from elastic_cp.tensor.source import Schema
 
 
-def earlier_receipts(view: View, grid: Grid) -> list[Receipts]:
+def _earlier_receipts(view: View, grid: Grid) -> list[Receipts]:
     drafts = [shuffle_steps.drafted(view)[grid], *shuffle_steps.drafted(view, of_keys=True).values()]
     return [each for own in drafts for nodes in own.values() for each in nodes.values()]
 
 
-async def require_one_state(view: View, inputs: Inputs, earlier: Sequence[Receipts]) -> None:
+async def require_one_state(view: View, inputs: Inputs, grid: Grid) -> None:
     """Begins the load again if a file may have been written to between its pieces, with its time put back.
 
     A new owner, mode or hard link looks the same, so that fails no job. On some mounts it always does,
     so the last reading is judged by its rows. Those of an interrupted one may have lost their digests.
     """
-    request = m.FindRewritten(view.epoch)
+    if all(source.tiles for source in inputs.sources):
+        return
+    request, earlier = m.FindRewritten(view.epoch), _earlier_receipts(view, grid)
     paths = sorted(filter(None, (await view.each(view.members, lambda _: request)).values()))
     is_last = view.writer.record.rereads >= shuffle_steps.MOST_REREADS
     if paths or await rewrites.since(view, inputs, earlier, doubts=not is_last):

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -39,9 +39,6 @@ KEPT_ROW_BYTES = 20
 """Of a raw tap in a chunk."""
 MOST_REREADS = 2
 """For the inodes' change times alone. After them, the nodes compare the rows."""
-
-OnRead = Callable[[Member, list[Source]], Awaitable[None]]
-"""Is told of files whose last piece a node has just read. An earlier epoch may have read others."""
 
 
 def in_order(inputs: Inputs) -> list[Source]:
@@ -116,9 +113,9 @@ async def shuffle(
     grid: Grid,
     blocks: Sequence[int],
     vocabularies: dict[int, Labels] | None = None,
-    on_read: OnRead | None = None,
+    digests: dict[str, str] | None = None,
 ) -> None:
-    """Completes the placed blocks."""
+    """Completes the placed blocks. `digests` gets those of the files whose last pieces this epoch reads."""
     pieces, rows = len(pieces_of(inputs)), rows_of(inputs)
     if (earlier := await _earlier_vocabularies(view, grid)) is not None:
         vocabularies = earlier
@@ -141,7 +138,7 @@ async def shuffle(
         placed,
         sorted({node.address for node in holders.values()}),
         keeps=keeps,
-        on_read=on_read,
+        digests=digests,
     )
 
 
@@ -161,7 +158,7 @@ async def _complete(
     key_holders: list[str],
     *,
     keeps: bool,
-    on_read: OnRead | None = None,
+    digests: dict[str, str] | None = None,
 ) -> None:
     """Pieces go to whichever node is free and can read them."""
     spec, pieces, work = view.spec, pieces_of(inputs), _lacking(view, form, placed)
@@ -213,9 +210,8 @@ async def _complete(
         assigned[node] += size
         orders = tuple(m.ReadOrder(*pieces[each.piece], each.piece, each.start) for each in taken)
         wanting = taken[0].blocks if len(taken[0].blocks) < len(placed) else None
-        return m.Shuffle(
-            view.epoch, next(bundles), orders, wanting, form.is_of_keys, may_read_ahead(node, orders[0])
-        )
+        reads_ahead, hashes = may_read_ahead(node, orders[0]), digests is not None
+        return m.Shuffle(view.epoch, next(bundles), orders, wanting, form.is_of_keys, reads_ahead, hashes)
 
     async def feed(node: Member) -> None:
         nonlocal read
@@ -225,13 +221,12 @@ async def _complete(
                     request = await borrowing.at_hand(next_request(node, queue))
                     await resending.after(order.number for order in request.orders if order.start)
                     with under_way.reading(node, request):
-                        rows = await view.call(node, request)
-                    read += rows
+                        shuffled = await view.call(node, request)
+                    read += shuffled.rows
                     if request.reads_ahead:
                         ahead.add(node)
-                    ended = [own.source for own in request.orders if own.piece + 1 == own.source.file.pieces]
-                    if on_read and ended:
-                        await on_read(node, ended)
+                    if digests is not None:
+                        digests.update(shuffled.digests)
                     view.writer.done = min(1.0, read / total_rows)
             if node in ahead:
                 ahead.remove(node)

@@ -102,15 +102,15 @@ class Shuffler:
         _, courier = await self._state()
         await courier.send(self._drafts.kept[request.split].parcels(request.blocks))
 
-    async def shuffle(self, request: m.Shuffle) -> int:
-        rows = await self._read_and_send(request) if request.orders else 0
+    async def shuffle(self, request: m.Shuffle) -> m.Shuffled:
+        shuffled = await self._read_and_send(request) if request.orders else m.Shuffled(0, {})
         for sending in list(self._unsent):
             if sending.done() or not request.reads_ahead:
                 await self._session.scope.outcome(sending)
                 self._unsent.pop(sending, None)
-        return rows
+        return shuffled
 
-    async def _read_and_send(self, request: m.Shuffle) -> int:
+    async def _read_and_send(self, request: m.Shuffle) -> m.Shuffled:
         plan, courier = await self._state()
         for order in request.orders:
             await self._check_upload(order.source)
@@ -163,6 +163,7 @@ class Shuffler:
             return Split(tuple(map(with_stamp, noted.values())), chunks)
 
         is_remote = any(objects.is_url(order.source.file.path) for order in request.orders)
+        digests: dict[str, str] = {}
         while not bundle.is_read:
             async with self._fetching if is_remote else self._reading:
                 rows, arena = min(SPLIT_ROWS, 1 + int(room / self._row_bytes)), None
@@ -178,6 +179,8 @@ class Shuffler:
             size = sum(len(each.chunk) for each in parcels if each.chunk is not None)
             sending = self._session.scope.spawn(self._send(courier, parcels, arena, size))
             del parcels, made, arena, work
+            if request.hashes and bundle.is_read:
+                digests = await self._digests(request.orders)
             # The chunks of one piece must arrive in order, so only a bundle's last is left on its way.
             if request.reads_ahead and bundle.is_read and await self._has_room_for(sending, size):
                 self._unsent[sending] = size
@@ -187,7 +190,7 @@ class Shuffler:
         for draft in list(self._drafts.by_block.values()):
             while draft.waiting_bytes >= ABSORB_BYTES and not draft.receipts.are_complete():
                 await self._absorb(draft)
-        return bundle.rows
+        return m.Shuffled(bundle.rows, digests)
 
     async def deliver(self, request: m.Deliver) -> None:
         _, courier = await self._state()
@@ -215,6 +218,13 @@ class Shuffler:
     async def _send(self, courier: Courier, parcels: list[m.Parcel], arena: Arena | None, size: int) -> None:
         with span("send", bytes=size):
             await self._lender.send(courier, parcels, arena)
+
+    async def _digests(self, orders: Sequence[m.ReadOrder]) -> dict[str, str]:
+        """A file is hashed where it has just been decoded, so the disk serves the decoders first."""
+        ended = (own.source for own in orders if own.piece + 1 == own.source.file.pieces)
+        files = tuple(own for own in ended if not objects.is_url(own.name))
+        found = await self._reader.hash_files(m.HashFiles(files)) if files else []
+        return {own.file.path: digest for own, digest in zip(files, found, strict=True)}
 
     async def _has_room_for(self, sending: asyncio.Task[None], size: int) -> bool:
         """Waits until it has, or the chunks have arrived."""

@@ -16,7 +16,7 @@ GREET_EVERY = 2.0
 
 
 async def keep_greeting(me: Member, peers: Peers, following: Following) -> None:
-    """Its row and column of the mesh, and its neighbours in the tree."""
+    """Its row and column of the mesh, its neighbours in the tree, and those with which it shares files."""
     turn = zlib.crc32(me.id.encode()) / 2**32
     while True:
         await asyncio.sleep(turn * GREET_EVERY * following.pulse.patience_s)

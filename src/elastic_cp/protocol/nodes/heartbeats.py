@@ -15,6 +15,8 @@ INTERVAL_S = 0.5
 TICK_S = 0.25
 LATE_S = 1.25
 """A node vouches for one below it until it has been silent for this long."""
+NEAR_IN_ORDER = 5
+"""That reaches the node's triple, which keeps its copies, and both that have the neighbouring ranges."""
 
 
 class Places(msgspec.Struct, frozen=True):
@@ -24,15 +26,18 @@ class Places(msgspec.Struct, frozen=True):
     packed: bytes = b""
 
     @classmethod
-    def of(cls, tree: Tree, mesh: Mesh | None) -> "Places":
+    def of(cls, tree: Tree, mesh: Mesh | None, by_copyset: Sequence[Member] = ()) -> "Places":
         """Without a mesh, as where all nodes share a host, no connections are kept open."""
-        packed = stored_format.pack((tree, mesh))
+        packed = stored_format.pack((tree, mesh, [node.address for node in by_copyset]))
         return cls(str(stored_format.checksum(packed)), packed.tobytes())
 
     def around(self, address: str) -> "Neighbours":
-        tree, mesh = stored_format.unpack(stored_format.as_array(self.packed), tuple[Tree, Mesh | None])
-        below, tops = tree.children(address), tree.children(None)
-        return Neighbours(tree.parents.get(address), below, tops, mesh.peers(address) if mesh else None)
+        packed = stored_format.as_array(self.packed)
+        tree, mesh, order = stored_format.unpack(packed, tuple[Tree, Mesh | None, list[str]])
+        at = order.index(address) if address in order else -NEAR_IN_ORDER - 1
+        near = [own for own in order[max(0, at - NEAR_IN_ORDER) : at + NEAR_IN_ORDER + 1] if own != address]
+        peers = [*mesh.peers(address), *near] if mesh else None
+        return Neighbours(tree.parents.get(address), tree.children(address), tree.children(None), peers)
 
 
 class Neighbours(NamedTuple):
@@ -41,7 +46,7 @@ class Neighbours(NamedTuple):
     tops: Sequence[str] = ()
     """The root's children."""
     peers: Sequence[str] | None = None
-    """In the mesh."""
+    """In the mesh, and among the holders of files."""
 
 
 class Pulse(msgspec.Struct, frozen=True, kw_only=True):

@@ -167,7 +167,8 @@ class Root:
             ]
             grown = tree.grow(members.known(), [node for node in present if not members.is_slow(node)])
             mesh = None if placement.share_a_host(present) or not members.settled() else members.mesh()
-            self.tree, self._places = grown, Places.of(grown, mesh)
+            holders = placement.by_copyset(members.usable(), members.known()) if mesh else ()
+            self.tree, self._places = grown, Places.of(grown, mesh, holders)
             self._choose_candidates(grown, present)
 
     def _choose_candidates(self, grown: tree.Tree, present: list[Member]) -> None:

@@ -17,11 +17,12 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.peers import Caller, ask
+from elastic_cp.protocol.core.peers import Caller
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import every, now
+from elastic_cp.protocol.core.tree_calls import ask_each
 from elastic_cp.protocol.core.zones import Topology
 from elastic_cp.protocol.storage.messages import DAMAGED, Copy, ListFolders, Located
 
@@ -61,7 +62,7 @@ class Inventory:
         request = ListFolders(tuple(paths), readable_only, starts)
         if not request.paths:
             return cls({})
-        replies = await every(ask(caller, member.address, request, timeout_s) for member in members)
+        replies = await ask_each(caller, members, request, timeout_s)
         holders, entered = defaultdict[str, list[Member]](list), 0
         for member, listing in zip(members, replies, strict=True):
             if (entered := entered + _enter(holders, member, listing)) > NAMES_A_STEP:

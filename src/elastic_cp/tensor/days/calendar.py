@@ -7,7 +7,10 @@ Rules:
 """
 
 import contextlib
+import functools
+import operator
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from datetime import date, timedelta
 from typing import Literal, NamedTuple, get_args
@@ -141,11 +144,14 @@ def weekdays_of(days: Array) -> Array:
 
 
 def joined_hours(days: Iterable[tuple[int, Day]]) -> DayHours:
-    joined: dict[int, Day] = {}
+    by_day = defaultdict(list)
     for day, own in days:
-        known = joined.get(day, Day(0, 0, 0))
-        joined[day] = Day(known.hours | own.hours, known.rows + own.rows, known.amount + own.amount)
-    return tuple(sorted(joined.items()))
+        by_day[day].append(own)
+    columns = ((day, zip(*by_day[day], strict=True)) for day in sorted(by_day))
+    return tuple(
+        (day, Day(functools.reduce(operator.or_, hours), sum(rows), sum(amounts)))
+        for day, (hours, rows, amounts) in columns
+    )
 
 
 def ends_make_one_day(days: DayHours) -> bool:

@@ -1,6 +1,7 @@
 """An add's own steps: writing its plan, and choosing the ranges that its rows go to."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
+from typing import TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.protocol.windows.versions import existing
 from elastic_cp.tensor.input.batch_reader import merge_schemas
 from elastic_cp.tensor.input.columns.agreement import Found
+from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import VOCABULARY_BYTES, VOCABULARY_LABELS, Survey, estimate_sizes
@@ -34,13 +36,26 @@ RECENT_FILES = 1000
 SHORT_LABELS = 20_000
 """Where no column has more, any of them will do as the long one."""
 
+Listed: TypeAlias = tuple[list[Source], set[Manifest]]
+Listing: TypeAlias = Awaitable[Inputs | Listed]
 
-async def planned(view: View, dataset: DatasetRecord, notes: Notes) -> tuple[Inputs | None, Notes]:
+
+async def listed(view: View) -> Inputs | Listed:
+    """A change's files, unless the ledger has its plan. It needs no claim, and so can run beside that."""
+    if not view.spec.inputs:
+        return [], set()
+    return await job_lists.inputs(view) or await listing.listed(view)
+
+
+async def planned(
+    view: View, dataset: DatasetRecord, notes: Notes, found: Listing
+) -> tuple[Inputs | None, Notes]:
     """The add's plan as the ledger has it, or None if no file is to be read; and the notes by that plan."""
-    recognized = Recognized()
-    if (inputs := await job_lists.inputs(view)) is None:
-        recognized = await _write_plan(view, dataset, notes)
-        inputs = await job_lists.inputs(view)
+    inputs: Inputs | None
+    if isinstance(known := await found, Inputs):
+        inputs, recognized = known, Recognized()
+    else:
+        inputs, recognized = await _write_plan(view, dataset, notes, *known)
     if inputs:
         if not inputs.sources:  # The job has been deleted.
             raise Superseded
@@ -58,10 +73,11 @@ async def planned(view: View, dataset: DatasetRecord, notes: Notes) -> tuple[Inp
     return inputs, replace(notes, added=added)
 
 
-async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recognized:
-    """Writes none if there is nothing to read."""
+async def _write_plan(
+    view: View, dataset: DatasetRecord, notes: Notes, sources: list[Source], claimed: set[Manifest]
+) -> tuple[Inputs | None, Recognized]:
+    """Writes none if there is nothing to read. An earlier epoch's may have landed meanwhile, and stands."""
     read, options = existing(dataset.name, dataset)[1] if dataset.exists else None, view.spec.options
-    sources, claimed = await listing.listed(view)
     # The listing knows no options, so it takes a lone line for a header.
     empty = {own.file.path for own in sources if not (own.file.rows or (options.columns and own.file.size))}
     emptied = await identity.trimmed_to_nothing(
@@ -91,11 +107,10 @@ async def _write_plan(view: View, dataset: DatasetRecord, notes: Notes) -> Recog
     schema = await view.going_through(found, lambda: _merged(dataset, notes, found, options))
     if read:
         if not has_rows:
-            return recognized
+            return await job_lists.inputs(view), recognized
         schema = schemas.for_adding(schema, _stored_columns(read.schema, notes), read.long_mode)
         schema = await spellings.with_stored_clocks(view, dataset, schema, notes.has_all_facts)
-    await listing.fix(view, wanted, schema, read, recognized)
-    return recognized
+    return await listing.fix(view, wanted, schema, read, recognized), recognized
 
 
 def _merged(dataset: DatasetRecord, notes: Notes, found: Found, options: InputOptions) -> Schema:

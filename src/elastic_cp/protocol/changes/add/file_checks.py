@@ -12,7 +12,6 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.messages import FindFiles, HashInput
 from elastic_cp.protocol.listing.readers import assigned, in_turns, note_blind, readers
 from elastic_cp.protocol.load.messages import HashFiles
-from elastic_cp.protocol.load.shuffle_steps import OnRead
 
 T = TypeVar("T")
 
@@ -29,18 +28,12 @@ async def digests(view: View, sources: Sequence[Source]) -> dict[str, str]:
 
 
 async def digests_beside(
-    view: View, sources: Sequence[Source], shuffle: Callable[[OnRead], Awaitable[None]]
+    view: View, sources: Sequence[Source], shuffle: Callable[[dict[str, str]], Awaitable[None]]
 ) -> dict[str, str]:
-    """By path. A file is hashed where it has just been decoded, so the disk serves the decoders first."""
+    """By path. The `shuffle` enters those of the files that it reads from disks."""
     found: dict[str, str] = {}
-
-    async def hash_on(node: Member, read: list[Source]) -> None:
-        if files := tuple(own for own in read if not objects.is_url(own.name)):
-            paths = (own.file.path for own in files)
-            found.update(zip(paths, await view.call(node, HashFiles(files)), strict=True))
-
     remote, _ = await both(
-        digests(view, [own for own in sources if objects.is_url(own.name)]), shuffle(hash_on)
+        digests(view, [own for own in sources if objects.is_url(own.name)]), shuffle(found)
     )
     found |= remote
     return found | await digests(view, [own for own in sources if own.file.path not in found])

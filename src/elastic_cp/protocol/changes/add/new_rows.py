@@ -24,7 +24,10 @@ from elastic_cp.tensor.stored.range_rewrite import Plan
 
 
 async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
-    """Shuffles the rows with all their seconds. Returns the ranges, and a note of each file that was read."""
+    """Shuffles the rows with all their seconds. Returns the ranges, and a note of each file that was read.
+
+    The rows count only after `require_one_state`.
+    """
     view, dataset = intent.view, intent.dataset
     inputs = replace(inputs, schema=facts.with_precision(inputs.schema, by_minute=False))
     view.writer.enter("survey")
@@ -32,13 +35,12 @@ async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
     resumed = grid_choice.resume(view, inputs)
     grid, vocabularies = (resumed, {}) if resumed else await add_steps.place(view, dataset, inputs)
     view.writer.enter("shuffle")
-    earlier, sources = row_checks.earlier_receipts(view, grid), shuffle_steps.in_order(inputs)
+    sources = shuffle_steps.in_order(inputs)
     packed = [own for own in sources if codec_of(own.file.path)] if inputs.schema.key else []
     shuffle = partial(shuffle_steps.shuffle, view, inputs, grid, range(grid.blocks), vocabularies)
     digests, plain = await both(
         file_checks.digests_beside(view, sources, shuffle), file_checks.unpacked_digests(view, packed)
     )
-    await row_checks.require_one_state(view, inputs, earlier)
     is_table, is_by_add = "from_memory" in view.spec.notes, view.spec.options.order == BY_ADD
 
     def noted() -> list[Added]:
