@@ -97,11 +97,12 @@ def play_among_many(story, cells=10**4):
 
 def test_questions_run_side_by_side_and_enlist_only_the_nodes_that_fit_them():
     async def story(world, taps):
-        opened, counted = (count(world, "request", (kind,)) for kind in ("OpenCells", "CountCells"))
+        opened, counted = (count(world, "request", (kind,)) for kind in ("Open", "CountCells"))
         jobs = [await taps.fit(), await taps.fit()]
         one, other = [await finished(world, job) for job in jobs]
         assert (one.epoch, other.epoch, len(one.machines), len(other.machines)) == (1, 1, 4, 4)
-        assert set(one.machines).isdisjoint(other.machines) and len(opened) == 8 < len(counted)
+        assert {place.machine for _, place in opened} == {*one.machines, *other.machines}
+        assert len(opened) == 8 < len(counted)
 
     play_among_many(story)
 
