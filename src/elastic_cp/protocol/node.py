@@ -64,6 +64,7 @@ from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train.announcements import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.predictive_scores import gather_and_fit
+from elastic_cp.protocol.train.previews import PackShards
 from elastic_cp.protocol.train.shard_server import ReadToSave, Serving
 from elastic_cp.protocol.train.whole_scores import ScoreWhole, score_whole
 from elastic_cp.protocol.train.worker import Working
@@ -214,6 +215,7 @@ class Roles:
             train.BackUp: (working.back_up, ("block",)),
             train.Work: (working.work, ("block",)),
             train.SaveShards: (serving.save, ("step", "attempt")),
+            PackShards: (serving.pack, ("step",)),
             train.WeighShards: (serving.weigh, ("step",)),
             train.ScoreBlock: (working.score, ("step", "block")),
             train.CrossValidate: (working.cross_validate, ("step", "block")),

@@ -17,6 +17,7 @@ from elastic_cp.client.results.readings import for_sharing, with_reading_compare
 from elastic_cp.client.results.sum_files import unwritten_sums
 from elastic_cp.client.results.summary import FORMAT, DatasetVersion, Summary
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.export_files import basis_of
 from elastic_cp.protocol.access.file_download import warm_rows
 from elastic_cp.protocol.access.label_files import with_lists
 from elastic_cp.protocol.access.patience import Patience
@@ -51,12 +52,16 @@ class Describer:
         self._made_from: object = None
 
     def begin(self, record: JobRecord) -> None:
-        made_from = record.spec, record.layout, record.warm_start, record.lists
-        if made_from != self._made_from:
+        if (made_from := basis_of(record)) != self._made_from:
             self.forget()
             if record.layout:
                 self._patience.moved()
                 self._making, self._made_from = asyncio.ensure_future(self._make(record)), made_from
+
+    def heed(self, record: JobRecord) -> None:
+        """Of a job that is being waited for."""
+        if not record.ended:
+            self.begin(record)
 
     def begin_for_export(self, record: JobRecord) -> None:
         """Files that were out of reach during the fit may be back, so no earlier wait or failure counts."""

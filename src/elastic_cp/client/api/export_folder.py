@@ -6,11 +6,12 @@ import os
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from elastic_cp.client.api import warm_start
-from elastic_cp.client.api.description import Describer
+from elastic_cp.client.api.description import Describer, Description
 from elastic_cp.client.results.counts import with_changes
 from elastic_cp.client.results.draft import Draft
 from elastic_cp.client.results.layout import FACTORS, WANTED
@@ -54,11 +55,18 @@ async def export_into(
     `began` is when the whole job did, if this process ran all of it.
     """
     (staging, for_nodes), omit = places, describer.omit
-    export_began = time.monotonic()
+    export_began, is_early = time.monotonic(), False
     folder = staging / shard_renderer.RESULT
-    summary: Summary | None = None
     by_nodes: list[str] = []
-    needs_long, sums = False, dict[str, Sums | None]()
+    described: Description | None = None
+    inputs: Inputs | None = None
+    compared: dict[str, Any] = {}
+
+    def begin(record: JobRecord) -> None:
+        """An early export's time counts from the job's end."""
+        nonlocal export_began, is_early
+        export_began, is_early = time.monotonic() if is_early else export_began, not record.ended
+        describer.begin_for_export(record)
 
     def prepare(folders: list[str]) -> None:
         for name in (FACTORS, *folders):
@@ -68,38 +76,43 @@ async def export_into(
     async def write(path: str, data: memoryview) -> None:
         await asyncio.to_thread(write_part, folder / path, data)
 
+    def summary_of(exported: Exported) -> Summary:
+        assert described
+        whole = _with_version(described.whole, exported, inputs)
+        return msgspec.structs.replace(
+            for_sharing(whole, omit) if omit else whole,
+            common_labels=described.shared.common_labels,
+            warm_start=described.shared.warm_start,
+            **compared,
+        )
+
+    async def compare(exported: Exported, *, reads_long: bool) -> None:
+        """It goes on beside the writing of the long mode, unless it needs that. Margins have no version."""
+        assert described
+        is_due = exported.manifest.version and exported.layout.has_earlier_weeks
+        if is_due and described.compares_long == reads_long:
+            summary = summary_of(exported)
+            compared.update(await asyncio.to_thread(_compared, summary, folder, described.sums, reads_long))
+
     async def describe(exported: Exported) -> None:
-        nonlocal summary, needs_long, sums
+        nonlocal described, inputs
         patience = Patience(stall_timeout_s)
         inputs = await patience.during(whole_inputs(control, exported.record, patience))
         if inputs and not inputs.sources:
             raise InputError(f"job {job} was deleted during its export")
         described = await describer.made()
         await asyncio.to_thread(write_files, folder, described.files)
-        summary = _with_version(described.whole, exported, inputs)
-        summary = msgspec.structs.replace(
-            for_sharing(summary, omit) if omit else summary,
-            common_labels=described.shared.common_labels,
-            warm_start=described.shared.warm_start,
-        )
-        if exporter is not export or not exported.layout.has_earlier_weeks:
-            return
-        # It goes on beside the writing of the long mode, unless it needs that.
-        needs_long, sums = described.compares_long, described.sums
-        summary = summary if needs_long else await asyncio.to_thread(_compared, summary, folder, sums)
+        await compare(exported, reads_long=False)
 
-    destination = Destination(
-        write, prepare, for_nodes, omit, progress, describe, by_nodes.append, describer.begin_for_export
-    )
+    destination = Destination(write, prepare, for_nodes, omit, progress, describe, by_nodes.append, begin)
     try:
-        record = (await exporter(control, job, version, destination, stall_timeout_s)).record
+        exported = await exporter(control, job, version, destination, stall_timeout_s)
     except ExportStalled as error:
         raise Stalled(str(error)) from None
     finally:
         describer.forget()
-    assert summary is not None
-    if needs_long:
-        summary = await asyncio.to_thread(_compared, summary, folder, sums, reads_long=True)
+    await compare(exported, reads_long=True)
+    summary, record = summary_of(exported), exported.record
 
     seconds = {
         "load": sum(record.seconds.get(phase, 0.0) for phase in LOAD_PHASES),
@@ -118,15 +131,17 @@ async def export_into(
 
 
 def _compared(
-    summary: Summary, folder: Path, sums: Mapping[str, Sums | None], *, reads_long: bool = False
-) -> Summary:
-    """With its similarities and changes. Nodes may have written the long mode elsewhere."""
+    summary: Summary, folder: Path, sums: Mapping[str, Sums | None], reads_long: bool
+) -> dict[str, Any]:
+    """The summary's similarities and changes. Nodes may have written the long mode elsewhere."""
     summary.write(folder)
     result = Draft(folder, sums)
     long = summary.modes[summary.slice_mode]
     if long in result.exported_modes and not (reads_long and result.files(long)):
         result.exported_modes = tuple(mode for mode in result.exported_modes if mode != long)
-    return msgspec.structs.replace(with_changes(result), similarities=similarities(result))
+    changed = with_changes(result)
+    found = {name: getattr(changed, name) for name in ("changes", "changed_components", "unexplained")}
+    return found | {"similarities": similarities(result)}
 
 
 def write_part(path: Path, data: memoryview) -> None:

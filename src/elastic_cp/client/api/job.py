@@ -23,9 +23,11 @@ from elastic_cp.client.results.summary import Event, SavedVersion, Summary
 from elastic_cp.client.scratch import DRAFT
 from elastic_cp.client.status import JobFailed, OnStatus, Status
 from elastic_cp.client.wording import duration
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
+from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError, Stalled
 from elastic_cp.protocol.access import job_trace, sights
 from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
+from elastic_cp.protocol.access.early_export import Abandoned, EarlyExport, Previewed, watch_for_a_preview
+from elastic_cp.protocol.access.export_files import export as export_files
 from elastic_cp.protocol.access.export_files import keep_connected
 from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
 from elastic_cp.protocol.access.leader_link import LEAST_TIMEOUT_S
@@ -90,14 +92,21 @@ class Job:
         return self._wait(stall_timeout, on_status)
 
     def _wait(
-        self, stall_timeout: float, on_status: OnStatus | None, describer: Describer | None = None
+        self,
+        stall_timeout: float,
+        on_status: OnStatus | None,
+        heed: Callable[[JobRecord], None] = lambda _: None,
+        *,
+        until_previewed: bool = False,
     ) -> Status:
+        """`heed` is shown each record, on the loop."""
         patience = Patience(stall_timeout)
         with self._bridge.meanwhile(patience.count()):
-            return self._until_ended(patience, on_status, describer)
+            look = partial(self._look, heed=heed, until_previewed=until_previewed)
+            return self._until_ended(patience, on_status, look)
 
     def _until_ended(
-        self, patience: Patience, on_status: OnStatus | None, describer: Describer | None
+        self, patience: Patience, on_status: OnStatus | None, look: Callable[..., tuple[JobRecord, Status]]
     ) -> Status:
         record: JobRecord | None = None
         last: Status | None = None
@@ -119,7 +128,7 @@ class Job:
         while True:
             try:
                 is_stalled = bool(last and last.state == "stalled")
-                record, last = self._look(record, meanwhile, describer, patient=is_stalled)
+                record, last = look(record, meanwhile, patient=is_stalled)
             except LedgerUnavailable as error:
                 if patience.has_run_out:
                     raise Stalled(
@@ -140,8 +149,9 @@ class Job:
         self,
         known: JobRecord | None,
         meanwhile: Callable[[bool], None],
-        describer: Describer | None,
         *,
+        heed: Callable[[JobRecord], None],
+        until_previewed: bool,
         patient: bool,
     ) -> tuple[JobRecord, Status]:
         """`meanwhile` is called while it lasts, with whether its silence has become a stall."""
@@ -170,9 +180,9 @@ class Job:
 
         async def look() -> tuple[JobRecord, Status]:
             looking = look_at(self._control, self.id, known, patient=patient)
-            record, status = await first(looking, notice_silence(), keep_telling())
-            if describer and not record.ended:
-                describer.begin(record)
+            watching = [watch_for_a_preview(self._control, known)] if until_previewed else []
+            record, status = await first(looking, notice_silence(), keep_telling(), *watching)
+            heed(record)
             return record, status
 
         return self._run(look(), errands)
@@ -187,15 +197,29 @@ class Job:
         began: float | None = None,
         on_status: OnStatus | None = None,
     ) -> Result:
-        """`wait`, then `export`. This is sooner, since it prepares the export while it waits."""
+        """`wait`, then `export`. This is sooner, since it works on the export while it waits."""
         with objects.patience(stall_timeout):
             check_destination(out, overwrite)
         describer = Describer(self._control, several(omit), stall_timeout)
-        with self._bridge.meanwhile(describer.until_cancelled()):
-            with self._bridge.meanwhile(keep_connected(self._control)):
-                self._wait(stall_timeout, on_status, describer)
+        export = partial(self._export, out, None, describer, overwrite, stall_timeout, began, on_status)
+
+        def wait(heed: Callable[[JobRecord], None], *, until_previewed: bool = False) -> Status:
+            status = self._wait(stall_timeout, on_status, heed, until_previewed=until_previewed)
             self.has_succeeded = True
-            return self._export(out, None, describer, overwrite, stall_timeout, began, on_status)
+            return status
+
+        with self._bridge.meanwhile(describer.until_cancelled()):
+            try:
+                with self._bridge.meanwhile(keep_connected(self._control)):
+                    ended = wait(describer.heed, until_previewed=True)
+            except Previewed as news:
+                early = news.export
+            else:
+                return export(lambda: ended)
+            with contextlib.suppress(Abandoned):
+                return export(partial(wait, early.heed), early)
+            ended = wait(describer.heed)
+            return export(lambda: ended)
 
     def export(
         self,
@@ -214,7 +238,13 @@ class Job:
         is called as each shard is written.
         """
         describer = Describer(self._control, several(omit), stall_timeout)
-        return self._export(out, version, describer, overwrite, stall_timeout, began, on_status)
+        status, patience = None, Patience(stall_timeout)
+        if on_status:
+            look = patience.with_ledger(partial(look_at, self._control, self.id))
+            status = self._run(patience.during(look))[1]
+        return self._export(
+            out, version, describer, overwrite, stall_timeout, began, on_status, lambda: status
+        )
 
     def _export(
         self,
@@ -225,26 +255,42 @@ class Job:
         stall_timeout: float,
         began: float | None,
         on_status: OnStatus | None,
+        get_status: Callable[[], Status | None],
+        early: EarlyExport | None = None,
     ) -> Result:
-        status, errands, patience = None, Errands(), Patience(stall_timeout)
-        if on_status:
-            look = patience.with_ledger(partial(look_at, self._control, self.id))
-            status = self._run(patience.during(look))[1]
+        """`get_status` runs on the caller's thread beside the export, and may wait for the job's end."""
+        statuses, errands = list[Status | None](), Errands()
+        errands.put(lambda: statuses.append(get_status()))
+
+        def show(part: float) -> None:
+            if on_status and statuses[0]:
+                on_status(replace(statuses[0], phase="export", phase_done=part))
 
         def progress(done: int, total: int) -> None:
-            if on_status and status:
-                errands.put(partial(on_status, replace(status, phase="export", phase_done=done / total)))
+            errands.put(partial(show, done / total))
 
-        with objects.patience(stall_timeout):
-            with staged(out, overwrite) as staging:
-                places = staging, for_nodes(out, staging)
-                self._run(
-                    export_into(
-                        self._control, self.id, version, describer, places, stall_timeout, began, progress
-                    ),
-                    errands,
-                )
-                summary = Summary.read(staging / DRAFT)
+        with objects.patience(stall_timeout), contextlib.ExitStack() as unpublished:
+            try:
+                staging = unpublished.enter_context(staged(out, overwrite))
+            except (ElasticError, OSError) as error:
+                raise (Abandoned() if early else error) from error.__cause__
+            places, exporter = (staging, for_nodes(out, staging)), early.export if early else export_files
+            self._run(
+                export_into(
+                    self._control,
+                    self.id,
+                    version,
+                    describer,
+                    places,
+                    stall_timeout,
+                    began,
+                    progress,
+                    exporter,
+                ),
+                errands,
+            )
+            summary = Summary.read(staging / DRAFT)
+            unpublished.close()
             return just_written(out, summary)
 
     def cancel(self) -> Status:

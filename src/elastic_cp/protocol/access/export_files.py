@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.component_order import kept_order
@@ -28,6 +30,7 @@ from elastic_cp.protocol.core.records import (
     JobRecord,
     Layout,
     Manifest,
+    State,
 )
 from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
 from elastic_cp.protocol.epochs.view import some
@@ -69,7 +72,10 @@ class Destination:
     written: Callable[[str], None] = lambda path: None
     """Is told each file that a node wrote itself."""
     begin: Callable[[JobRecord], None] = lambda record: None
-    """Is shown the job's record, with the version's layout, before anything is fetched."""
+    """Is shown the job's record, with the version's layout, before anything is fetched.
+
+    An export that began before the job's end shows it again then.
+    """
 
 
 async def export(
@@ -103,33 +109,57 @@ async def _export(
         record = await hold()
         version = record.holds[key].version if key in record.holds else version
     record = record.with_layout_of(version)
-    manifest, layout = kept_version(record, version), record.layout
-    assert layout is not None
+    manifest = kept_version(record, version)
     outcome = record.state if manifest is record.manifests[-1] and not manifest.outcome else manifest.outcome
     destination.begin(record)
 
-    async def render() -> Exported:
-        async def describe() -> None:
-            await rendering.until_short_modes_written()
-            await destination.describe(exported)
-
-        whole = await with_quotes(control, await with_lists(control, record, patience))
-        assert whole.layout is not None
-        order = await kept_order(control, whole, manifest, patience)
-        parts = Parts(
-            control, layout, manifest.shards, manifest.norms, order, destination.omit, destination.staging
-        )
-        exported = Exported(whole, whole.layout, manifest, parts.weights, outcome == "converged", parts.order)
-        rendering = _Rendering(control, job, manifest.version, parts, destination, patience)
-        await both(rendering.run(), describe())
-        return exported
-
+    rendering = render_version(control, record, manifest, outcome, destination, patience)
     try:
-        return await first(render(), *([keep_holding()] if needs_hold else []))
+        return await first(rendering, *([keep_holding()] if needs_hold else []))
     finally:
         if needs_hold:
             with contextlib.suppress(InputError, LedgerUnavailable):
                 await control.amend(job, ReleaseVersion(key))
+
+
+async def render_version(
+    control: Control,
+    record: JobRecord,
+    manifest: Manifest,
+    outcome: State | None,
+    destination: Destination,
+    patience: Patience,
+) -> Exported:
+    async def describe() -> None:
+        await rendering.until_short_modes_written()
+        await destination.describe(exported)
+
+    whole, layout = await whole_record(control, record, patience), record.layout
+    assert layout
+    assert whole.layout
+    order = await kept_order(control, whole, manifest, patience)
+    parts = Parts(
+        control, layout, manifest.shards, manifest.norms, order, destination.omit, destination.staging
+    )
+    exported = Exported(whole, whole.layout, manifest, parts.weights, outcome == "converged", parts.order)
+    rendering = _Rendering(control, record.id, manifest.version, parts, destination, patience)
+    await both(rendering.run(), describe())
+    return exported
+
+
+async def whole_record(control: Control, record: JobRecord, patience: Patience) -> JobRecord:
+    return await with_quotes(control, await with_lists(control, record, patience))
+
+
+def basis_of(record: JobRecord) -> object:
+    """What a result's files are made from, beside the version itself. It lasts while copies come and go."""
+    layout, warm = record.layout, record.warm_start
+    return (
+        record.spec,
+        layout and replace(layout, blocks=None, loaded=True, dictionaries=layout.dictionaries.unplaced()),
+        warm and replace(warm, rows=warm.rows.unplaced()),
+        record.lists and record.lists.unplaced(),
+    )
 
 
 async def keep_connected(control: Control) -> None:

@@ -24,6 +24,10 @@ class Folder(msgspec.Struct, frozen=True):
     def name(self, index: int) -> str:
         return f"{self.path}/{index}"
 
+    def unplaced(self) -> "Folder":
+        """Without its holders, so that only the contents compare."""
+        return Folder(self.path, tuple(Stored(file.checksum, file.size, ()) for file in self.files))
+
     def saved(self) -> dict[str, Stored]:
         """By name."""
         return {self.name(index): file for index, file in enumerate(self.files) if file != UNSAVED}

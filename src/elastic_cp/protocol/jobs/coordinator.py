@@ -22,7 +22,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import claims
 from elastic_cp.protocol.changes.refresh import Refresh
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.records import JobRecord, Source, State
+from elastic_cp.protocol.core.records import JobRecord, Manifest, Source, State
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.epochs import fallbacks
@@ -104,6 +104,10 @@ class Coordinator:
         if attempt is None or attempt.training is None or request.epoch != attempt.view.epoch:
             raise Refused("stale", f"epoch {request.epoch.number} has ended")
         return await attempt.training.steps.ready(request)
+
+    async def preview(self) -> Manifest | None:
+        training = self._attempt.training if self._attempt else None
+        return await training.versions.preview() if training else None
 
     def roles(self) -> dict[str, set[str]]:
         return self._attempt.roles() if self._attempt else {}

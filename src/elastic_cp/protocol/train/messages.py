@@ -227,19 +227,24 @@ class SavedShards(msgspec.Struct, frozen=True):
     norms: dict[int, np.ndarray]
     """By mode: the sums and the sums of squares of their rows' columns."""
 
+    @classmethod
+    def joined(cls, terms: Sequence["SavedShards"]) -> "SavedShards":
+        total = cls({}, {})
+        for term in terms:
+            total.stored.update(term.stored)
+            total.norms.update({mode: total.norms.get(mode, 0) + each for mode, each in term.norms.items()})
+        return total
+
 
 class SaveShards(Request[SavedShards], frozen=True):
     epoch: Epoch
     step: int
     folder: str
     attempt: int
+    is_previewed: bool = False
 
     def add(self, replies: Sequence[SavedShards]) -> SavedShards:
-        total = SavedShards({}, {})
-        for term in replies:
-            total.stored.update(term.stored)
-            total.norms.update({mode: total.norms.get(mode, 0) + each for mode, each in term.norms.items()})
-        return total
+        return SavedShards.joined(replies)
 
 
 class WeighShards(Request[int], frozen=True):

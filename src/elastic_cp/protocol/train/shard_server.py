@@ -32,6 +32,7 @@ from elastic_cp.protocol.train.owner import (
     in_memory,
     size_of,
 )
+from elastic_cp.protocol.train.previews import PackShards
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.protocol.train.terms import Terms
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
@@ -172,21 +173,37 @@ class Serving:
                 self._stepped.notify()
 
     async def save(self, request: m.SaveShards) -> m.SavedShards:
+        session, opened = self._session, self._session.opened
+
         async def save_one(index: int) -> m.SavedShards:
             async with self._turn(index):
-                stored = await self._pinned(index, request.step)
-                storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", stored))
-                norms = await self._session.threads.compute(stored.norms)
-                return m.SavedShards({index: await storing}, norms)
+                data, norms = await self._packed(index, request.step, keep=request.is_previewed)
+                name, holders = f"{request.folder}/{index}", opened.replica_holders
+                saving = session.store.save_bytes(name, data, holders, opened.copies, session.scope)
+                return m.SavedShards({index: await session.scope.run(saving)}, norms)
 
         return request.add(await every(map(save_one, self._stored_shards())))
 
+    async def pack(self, request: PackShards) -> m.SavedShards:
+        async def pack_one(index: int) -> m.SavedShards:
+            data, norms = await self._packed(index, request.step, keep=True)
+            name, session = f"{request.folder}/{index}", self._session
+            stored = await session.store.keep_bytes_in_memory(name, data, session.scope)
+            return m.SavedShards({index: stored}, norms)
+
+        return request.add(await every(map(pack_one, self._stored_shards())))
+
     async def weigh(self, request: m.WeighShards) -> int:
-        threads, total = self._session.threads, 0
-        for index in self._stored_shards():
-            stored = await self._pinned(index, request.step)
-            total += len(await threads.compute(functools.partial(stored_format.pack, stored)))
-        return total
+        return sum([len((await self._packed(index, request.step))[0]) for index in self._stored_shards()])
+
+    async def _packed(self, index: int, step: int, *, keep: bool = False) -> tuple[Array, Rows]:
+        """A stored shard's file and its norms. With `keep` they are made once, and last with the epoch."""
+
+        async def pack() -> tuple[Array, Rows]:
+            stored = await self._pinned(index, step)
+            return await self._session.threads.compute(lambda: (stored_format.pack(stored), stored.norms()))
+
+        return await (self._session.scope.once(("packed", index, step), pack) if keep else pack())
 
     async def read_to_save(self, request: ReadToSave) -> StoredShard:
         return await self._stored(Shard(await self.read_pinned(request.read), {}))

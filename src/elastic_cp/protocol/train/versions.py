@@ -14,12 +14,13 @@ A rank's fit never ends on a version whose objective is above an earlier one's:
 import asyncio
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Never
 
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Score, Verdict
 from elastic_cp.model.prediction.interval import interval
 from elastic_cp.model.scoring.objective import CLEARLY_WORSE, is_clearly_short
@@ -28,6 +29,7 @@ from elastic_cp.protocol.core import placement, stored_format
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State
+from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import Signal, abandon, beside, every, first, now
 from elastic_cp.protocol.epochs import durability, thin_links
 from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
@@ -36,7 +38,7 @@ from elastic_cp.protocol.epochs.view import REPEATED_ANSWER_S, View, some
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.protocol.storage.replication import SLOW_COPY_S
-from elastic_cp.protocol.train import epoch_start, predictive_scores, ranks, whole_scores
+from elastic_cp.protocol.train import epoch_start, predictive_scores, previews, ranks, whole_scores
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.steps import Diverged, Pin, Steps
 
@@ -62,7 +64,7 @@ NOISE_IN_STANDARD_ERRORS = 2.0
 MOST_SECOND_TRIES = 2
 """Counted with the setbacks. After so many, a fit that converges clearly below its best is stopped."""
 
-WRITING = (m.SaveShards, Confirm)
+WRITING = (m.SaveShards, previews.PackShards, Confirm)
 SCORING = (m.ScoreBlock, m.CrossValidate, m.FitAfresh)
 FINAL_STATES: dict[Verdict, State] = {Verdict.CONVERGED: "converged", Verdict.STOPPED: "stopped"}
 
@@ -91,7 +93,8 @@ class Versions:
         self._pin: Pin | None = None
         self._overdue: str | None = None
         self._hung: list[str] = []
-        self._pinned = Signal()
+        self._pinned, self._previewed = Signal(), Signal()
+        self._preview: Manifest | None = None
         self._pinned_at, self._idle_s = now(), 0.0
         expected_s = placement.copy_count(view.members) * self._bytes_a_host() / EXPECTED_SAVE_BYTES_PER_S
         self._gap_s = _gap_s(expected_s, FIRST_SAVE_AFTER_S)
@@ -111,6 +114,11 @@ class Versions:
     def take(self, pin: Pin) -> None:
         self._pin, self._pinned_at = pin, now()
         self._pinned.notify()
+
+    async def preview(self) -> Manifest | None:
+        if self._preview is None:
+            await self._previewed.wait(previews.HOLD_S)
+        return self._preview
 
     def overdue(self) -> str | None:
         """Why saves seem to have stopped, if they do."""
@@ -236,16 +244,17 @@ class Versions:
 
     async def _write(self, pin: Pin) -> Manifest:
         view, layout = self._view, self._layout
-        path, began = self._path(pin), now()
+        path, began, is_final = self._path(pin), now(), pin.verdict in FINAL_STATES
+        is_previewed = is_final and previews.is_previewed(view.writer.record)
+        previewing = [self._make_preview(pin)] if is_previewed else []
         scoring = asyncio.ensure_future(self._score(pin))
         try:
             with beside(self._name_holders(pin)):
-                saved, took_s = await self._save_shards(pin, path), now() - began
-            sums, squares = np.array([saved.norms[mode] for mode in sorted(saved.norms)]).swapaxes(0, 1)
-            if not np.isfinite(squares).all():
-                raise Diverged
-            shards = view.folder(path, [saved.stored])
-            is_final = pin.verdict in FINAL_STATES
+                outcomes = await every([*previewing, self._save_shards(pin, path, is_previewed)])
+            # Another round would add up the norms in another order.
+            norms, stored, took_s = outcomes[0].norms, outcomes[-1].stored, now() - began
+            sums, squares = _checked(norms)
+            shards = view.folder(path, [stored])
             validated = await predictive_scores.terms(view, layout, pin.step, sums, is_final, scoring)
             score = await scoring
         finally:
@@ -257,23 +266,39 @@ class Versions:
         began = now()
         shards = await first(durability.secured(view, shards, view.owners, took_s), self._name_holders(pin))
         self._idle_s = now() - began
-        latest = view.writer.record.latest
+        return replace(
+            self._unscored(pin, shards, norms),
+            score=score,
+            objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
+            predictive_interval=interval(layout.baseline, score.loss, validated),
+        )
+
+    def _unscored(self, pin: Pin, shards: Folder, norms: Mapping[int, Array]) -> Manifest:
+        record = self._view.writer.record
         return Manifest(
-            version=(view.writer.record.version or 0) + 1,
-            epoch=view.epoch.number,
+            version=(record.version or 0) + 1,
+            epoch=self._view.epoch.number,
             step=pin.step,
             shards=shards,
             sequences=pin.sequences,
-            score=score,
-            norms=tuple(Norms(*map(tuple, saved.norms[mode].tolist())) for mode in sorted(saved.norms)),
+            score=Score(self._layout.baseline.null),
+            norms=tuple(Norms(*map(tuple, norms[mode].tolist())) for mode in sorted(norms)),
             controller=pin.controller,
             bytes_exchanged=pin.bytes_exchanged,
-            objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
-            predictive_interval=interval(layout.baseline, score.loss, validated),
-            undone_exchanges=latest.undone_exchanges if latest else 0.0,
+            undone_exchanges=record.latest.undone_exchanges if record.latest else 0.0,
         )
 
-    async def _save_shards(self, pin: Pin, path: str) -> m.SavedShards:
+    async def _make_preview(self, pin: Pin) -> m.SavedShards:
+        view, path = self._view, self._path(pin)
+        request = previews.PackShards(view.epoch, pin.step, path)
+        packed = await view.total([(node, request) for node in dict.fromkeys(view.owners)])
+        _checked(packed.norms)
+        files = tuple(packed.stored[index] for index in range(len(packed.stored)))
+        self._preview = self._unscored(pin, Folder(path, files), packed.norms)
+        self._previewed.notify()
+        return packed
+
+    async def _save_shards(self, pin: Pin, path: str, is_previewed: bool) -> m.SavedShards:
         view = self._view
 
         async def weigh() -> int:
@@ -283,7 +308,7 @@ class Versions:
         async def save_on(node: Member) -> m.SavedShards:
             for attempt in itertools.count():
                 try:
-                    return await view.call(node, m.SaveShards(view.epoch, pin.step, path, attempt))
+                    return await view.call(node, replace(request, attempt=attempt))
                 except Refused as refusal:
                     if refusal.code != "disk":
                         raise
@@ -292,7 +317,7 @@ class Versions:
                 await asyncio.sleep(SAVE_AGAIN_S)
             raise AssertionError
 
-        request = m.SaveShards(view.epoch, pin.step, path, 0)
+        request = m.SaveShards(view.epoch, pin.step, path, 0, is_previewed)
         try:
             saved = await view.total([(node, request) for node in dict.fromkeys(view.owners)])
         except Refused:  # Asked again, each node repeats its own outcome.
@@ -367,6 +392,14 @@ class Versions:
             return ranks.with_final(writer, record, manifest, final)
 
         await writer.write(change)
+
+
+def _checked(norms: Mapping[int, Array]) -> Array:
+    """The sums and then the squares, each by mode and component."""
+    found = np.array([norms[mode] for mode in sorted(norms)]).swapaxes(0, 1)
+    if not np.isfinite(found).all():
+        raise Diverged
+    return found
 
 
 def _too_long(machines: Sequence[str]) -> str:

@@ -1,0 +1,69 @@
+"""A large refresh is exported beside its save, and gives the files that a later export does."""
+
+import json
+from datetime import date, timedelta
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import Cluster
+from elastic_cp.protocol.access.early_export import EarlyExport
+from elastic_cp.protocol.train.previews import LEAST_FLOATS
+
+RANK, MONDAY = 16, date(2025, 3, 3)
+CARDS = LEAST_FLOATS // RANK
+
+
+def taps(week):
+    random = np.random.default_rng(week)
+    card = np.tile(np.arange(CARDS), 2)
+    second = 3600 * (24 * random.integers(7, size=len(card)) + 4 + card % RANK) + random.integers(3600)
+    time = np.datetime64(MONDAY + timedelta(7 * week), "s") + second
+    return pd.DataFrame(
+        {"card": card, "station": card % RANK + random.integers(2, size=len(card)), "time": time}
+    )
+
+
+def contents(folder):
+    files = {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*.parquet")}
+    return files, json.loads((folder / "result.json").read_text()) | {"seconds": None}
+
+
+@pytest.fixture(scope="module")
+def weekly(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("weekly")
+    with Cluster.up(folder / "cluster", nodes=2) as cluster:
+
+        def refresh(week, out, **options):
+            until = MONDAY + timedelta(7 * week + 6)
+            return cluster.refresh(
+                "taps", taps(week), min(week + 1, 2), out, until=until, no_key=True, **options
+            )
+
+        try:
+            modes = ["card", "station", "time:hour-of-week"]
+            yield cluster, refresh, refresh(0, folder / "first", rank=RANK, modes=modes, count_rows=True)
+        finally:
+            cluster.down()
+
+
+@pytest.mark.parametrize(("week", "stands"), [(1, True), (2, False)])
+def test_it_stands_or_is_made_again(weekly, tmp_path, monkeypatch, week, stands):
+    cluster, refresh, first = weekly
+    is_end, judged, seen = EarlyExport._is_end, [], []
+
+    def judge(self, record):
+        judged.append(is_end(self, record))
+        return stands
+
+    monkeypatch.setattr(EarlyExport, "_is_end", judge)
+    result = refresh(week, tmp_path / "early", warm_start=first, on_status=seen.append)
+    cluster.job(result.summary.job).export(tmp_path / "later")
+    assert result.converged and result.summary.changes
+    assert contents(tmp_path / "early") == contents(tmp_path / "later")
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["early", "later"]
+    assert (seen[-1].state, seen[-1].phase, seen[-1].phase_done) == ("converged", "export", 1)
+    if not judged:
+        pytest.skip("the job ended before its preview was asked for")
+    assert judged == [True]
