@@ -52,10 +52,10 @@ async def planned(
 ) -> tuple[Inputs | None, Notes]:
     """The add's plan as the ledger has it, or None if no file is to be read; and the notes by that plan."""
     inputs: Inputs | None
-    if isinstance(known := await found, Inputs):
-        inputs, recognized = known, Recognized()
+    if isinstance(plan := await found, Inputs):
+        inputs, recognized = plan, Recognized()
     else:
-        inputs, recognized = await _write_plan(view, dataset, notes, *known)
+        inputs, recognized = await _write_plan(view, dataset, notes, *plan)
     if inputs:
         if not inputs.sources:  # The job has been deleted.
             raise Superseded
