@@ -4,6 +4,7 @@ import heapq
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.model.control.controller import Course, Stage
 from elastic_cp.model.control.lost_blocks import LostBlocks
@@ -105,15 +106,41 @@ def test_a_block_whose_counts_have_become_an_estimate_must_exchange_again():
     assert lost.allow_convergence(10)
 
 
-def test_the_round_that_lacks_a_restarted_blocks_gain_cannot_end_the_fit(tensor):
-    """Its first estimate shows no change, so that round's pace is too low, also if it has missed no step."""
+@pytest.mark.parametrize("outlives_an_epoch", [False, True])
+def test_the_round_that_lacks_a_restarted_blocks_gain_cannot_end_the_fit(tensor, outlives_an_epoch):
+    """Its first estimate shows no change, so that round's pace is too low, also if it has missed no step.
+
+    Only the controller that let it in knows that it is new, and the epoch may end before its first exchange.
+    """
     job = new_job(tensor)
     counts = {}
     for _ in range(4):
         job.step()
         counts |= {block: job.replicas[block].counts for block in job._idle}
     assert job.controller._progress_estimates.residual < np.inf
+    course = job.controller.course()
     go_on(job, [3], counts)
+    if outlives_an_epoch:
+        tallier, job.controller = (
+            job.controller._tally,
+            ToldController(job.problem, job.controller.memory(), 0),
+        )
+        job.controller.go_on(course, (), (), job.now)
+        job.controller._tally = tallier
     while 3 not in job.controller._lateness.latest or job.controller._lateness.steps == 4:
         job.step()
+    assert job.controller._progress_estimates.residual == np.inf
+
+
+def test_a_restarted_blocks_first_estimate_spoils_the_next_round_if_its_step_ends_none(tensor):
+    job, counts = new_job(tensor), {}
+    for _ in range(4):
+        job.step()
+        counts |= {block: job.replicas[block].counts for block in job._idle}
+    go_on(job, [3], counts)
+    job.controller.plan = replace(job.controller.plan, progress_estimate=False)  # Its own is an earlier plan.
+    job.step()
+    go_on(job)
+    job.step()
+    assert job.controller._progress_estimates.rounds[-1].step == 6
     assert job.controller._progress_estimates.residual == np.inf

@@ -44,7 +44,7 @@ NULL_LOSS = 2.0**50
 GATHER_S = 0.02
 BARRIER_EVERY = 5
 ERRATIC = -1.0
-NO_HISTORY = History(ProgressEstimate(0.0, 0.0), [], 0, *[0.0] * 5)
+NO_HISTORY = History(ProgressEstimate(0.0, 0.0), [], 0, 0, *[0.0] * 5)
 
 
 def marks(hashes):

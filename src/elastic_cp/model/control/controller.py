@@ -309,7 +309,7 @@ class Controller:
     def admit(self, blocks: Collection[int]) -> None:
         """They have workers again, which start from the present center and plan."""
         self._away.difference_update(blocks)
-        self._lateness.admit(blocks)
+        self._lateness.note_reading(blocks)
 
     def keep_to(self, limit_s: float, left_s: float, now: float) -> None:
         """Before the first step: stop in time for the last refit to end with what is left of this limit."""

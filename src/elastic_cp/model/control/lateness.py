@@ -53,14 +53,9 @@ class Lateness:
         stride = float(tally.strides / self.entries.sum())
         self.travelled += (counted := min(stride, self._longest_stride()))
         self.forgone.append(self.forgone[-1] + stride - counted)
-        self._note_reading(blocks)
+        self.note_reading(blocks)
 
-    def admit(self, blocks: Collection[int]) -> None:
-        """New workers count as late even if they have missed no step, since their first shows no gain."""
-        self._heard_in[list(blocks)] = np.minimum(self._heard_in[list(blocks)], max(0, self.steps - 1))
-        self._note_reading(blocks)
-
-    def _note_reading(self, blocks: Collection[int]) -> None:
+    def note_reading(self, blocks: Collection[int]) -> None:
         """They read the present center."""
         self._read_in[list(blocks)], self._read_at[list(blocks)] = self.steps, self.travelled
 

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.control.lateness import Lateness
+from elastic_cp.model.control.lateness import SLIGHT, Lateness
 from elastic_cp.model.control.tally import Tally, add_progress_estimates
 from elastic_cp.model.exchange import ProgressEstimate
 from elastic_cp.model.losses import loss_of
@@ -93,6 +93,7 @@ class History(msgspec.Struct, frozen=True, array_like=True):
     total: ProgressEstimate
     rounds: list[tuple[int, float, float, np.ndarray]]
     count: int
+    restarted: int
     first_loss: float
     least_loss: float
     first_convergence: float
@@ -106,6 +107,8 @@ class Stationarity:
         self.rounds: list[Round] = []
         self._total = ProgressEstimate(0.0, 0.0, np.zeros(()))
         """Of every block's latest progress estimate."""
+        self._restarted = 0
+        """The entries of the blocks whose gain the round under way lacks, since their workers are new."""
         self._lateness = lateness
         self._first_loss = self._least_loss = np.inf
         self._count = self._set_aside = 0
@@ -144,7 +147,9 @@ class Stationarity:
         self._lateness.record(tally)
         self._total = add_progress_estimates([self._total, tally.change]) or self._total
         self._complete_rounds = self._complete_rounds + is_measured if len(tally.work) == self._blocks else 0
+        self._restarted += tally.restarted
         if is_measured:
+            lacks_gain, self._restarted = self._restarted > SLIGHT * self._lateness.entries.sum(), 0
             loss = self._total.loss
             latest = Round(self._lateness.steps, travelled, loss, np.asarray(self._total.groups))
             self.rounds = [*(self.rounds[-LONGEST_WINDOW:] or self._leading_to(latest)), latest]
@@ -153,7 +158,7 @@ class Stationarity:
             self._count, self.is_beyond_rest = self._count + 1, False
             before, self.residual = (
                 self.residual,
-                np.inf if past and self._lateness.has_jumped else self._residual(),
+                np.inf if lacks_gain or (past and self._lateness.has_jumped) else self._residual(),
             )
             self.fall = self.residual / before if 0 < before < np.inf else 1.0
             if self._set_aside and self.fall > 1 and GATHERING < self.residual <= 1:
@@ -232,10 +237,10 @@ class Stationarity:
         ]
         count = min(self._count, SHORT_FIT + 3 * REMEMBERED_WINDOW)
         figures = self._first_loss, self._least_loss, self._first_convergence, self.residual, self.fall
-        return History(self._total, rounds, count, *map(float, figures))
+        return History(self._total, rounds, count, self._restarted, *map(float, figures))
 
     def go_on(self, history: History) -> None:
-        self._total, self._count = history.total, history.count
+        self._total, self._count, self._restarted = history.total, history.count, history.restarted
         self.rounds = [Round(*each) for each in history.rounds]
         self._first_loss, self._least_loss = history.first_loss, history.least_loss
         self._first_convergence = history.first_convergence

@@ -38,6 +38,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """The latest that any report gives."""
     overdue: ProgressEstimate | None = None
     """The part of the change that is of earlier turns."""
+    restarted: int = 0
+    """The entries of the blocks whose new workers gave their first estimate. The change lacks their gain."""
 
     def before(self, turn: int | None) -> ProgressEstimate | None:
         """The part of the change that is of turns before this one, or the tally's own."""
@@ -63,6 +65,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             add_progress_estimates(term.change for term in terms),
             turn,
             add_progress_estimates(term.before(turn) for term in terms),
+            sum(term.restarted for term in terms),
         )
 
 
@@ -74,7 +77,7 @@ class Tallier:
 
     def __init__(self, successors: Collection[int] = ()) -> None:
         """The controller has an estimate of each of the `successors` from a lost worker. Their first shows no
-        change, and counts as late, since their return moves the center."""
+        change."""
         self._progress_estimates: dict[int, ProgressEstimate] = {}
         self._successors = successors
 
@@ -87,13 +90,13 @@ class Tallier:
             self._progress_estimates.get(block),
             report.passes or 1,
         )
-        turn = report.turn
-        if last is None and block in self._successors:
-            last, turn = progress_estimate, -1
+        whole = round(report.entries / passes)
+        if is_first := bool(progress_estimate and last is None and block in self._successors):
+            last = progress_estimate
         if progress_estimate:
             self._progress_estimates[block] = progress_estimate
         return Tally(
-            {block: (report.entries, round(report.entries / passes))},
+            {block: (report.entries, whole)},
             Typical(report.passes, report.seconds / passes, report.spread, report.moved),
             report.seconds,
             report.entries / passes * report.stride,
@@ -102,7 +105,8 @@ class Tallier:
             report.finite and (progress_estimate is None or bool(np.isfinite(progress_estimate.loss))),
             report.mass,
             _plus(progress_estimate, last, -1) if progress_estimate and last else progress_estimate,
-            turn,
+            report.turn,
+            restarted=whole * is_first,
         )
 
 
