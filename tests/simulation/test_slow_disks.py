@@ -6,6 +6,7 @@ import pytest
 
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.watched_disk import FIRST_PATIENCE_S
+from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Copy, Located, Put
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, request, stalled, training
@@ -105,6 +106,37 @@ def test_a_write_whose_caller_gave_up_does_not_pass_for_a_durable_copy():
         await users.until(world, copy.done)
         copy.result()
         assert place.platter.files.pop(name).durable_at <= world.now
+
+    play(story, World(0))
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_copy_that_is_not_yet_synced_counts_only_where_there_is_no_other(gives_up):
+    async def story(world):
+        (slow, other), name, data = followers(world)[:2], "job/folder/0", stored_format.as_array(b"rows")
+
+        def put(place):
+            request = Put(place.member.incarnation, name, stored_format.checksum(data), data)
+            return place.process.create_task(place.node._store.put(request))
+
+        async def found():
+            nodes = [slow.member, other.member]
+            taking = other.process.create_task(Inventory.for_files(other.node._peers, nodes, [name], 5))
+            await users.until(world, taking.done)
+            return taking.result()
+
+        writing = put(slow)
+        await world.when(lambda seen: seen.name == name, lambda _: setattr(slow.platter, "latency_s", 20))
+        await asyncio.sleep(0.01)
+        slow.platter.latency_s = 0.005
+        if gives_up:
+            writing.cancel()
+        assert (await found()).unreadable == {name}
+        await users.until(world, put(other).done)
+        assert (await found()).of(name) == [other.member]
+        writing.cancel()
+        for place in (slow, other):
+            del place.platter.files[name]
 
     play(story, World(0))
 

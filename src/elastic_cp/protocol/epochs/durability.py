@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.stored import Folder, Stored
-from elastic_cp.protocol.core.tasks import Scope, Signal, first
+from elastic_cp.protocol.core.tasks import Scope, Signal, every, first
 from elastic_cp.protocol.core.zones import only_zone
 from elastic_cp.protocol.epochs.view import Recover, View, some
 from elastic_cp.protocol.storage.inventory import InTurn, Inventory, copy_to, folders_of, scattered
@@ -47,7 +47,14 @@ async def secure_again(view: View, folder: Folder) -> None:
     """Before an earlier version is committed under a new number. It may have lost copies since."""
     if (found := await view.take_inventory()).missing(folder):
         raise Recover("a saved version has lost its last copy")
-    files = NewFiles(view, folder.saved(), found=found)
+    for name in found.unreadable.intersection(saved := folder.saved()):  # Such a copy must prove itself.
+        holders, source = found.of(name), found.source(name, saved[name])
+        are_sound = await every(
+            view.cluster.members.while_alive(each, copy_to(view.cluster.peers, each, source, set()))
+            for each in holders
+        )
+        found.holders[name] = list(itertools.compress(holders, are_sound))
+    files = NewFiles(view, saved, found=found)
     if not files.are_saved():
         await files.copy()
     if not files.are_saved():

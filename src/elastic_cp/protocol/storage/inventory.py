@@ -41,7 +41,7 @@ class Inventory:
     holders: dict[str, list[Member]]
     """By file name."""
     unreadable: frozenset[str] = frozenset()
-    """Files of which every copy failed at its last reading."""
+    """Files of which every copy failed at its last reading, or may not be durable yet."""
     silent: frozenset[Member] = frozenset()
     """Nodes that gave no listing."""
     is_usable: Callable[[Member], bool] = lambda _: True
@@ -86,7 +86,7 @@ class Inventory:
         timeout_s: float,
         starts: tuple[str, ...] = ("",),
     ) -> "Inventory":
-        """A copy whose last reading failed counts only where there is no other."""
+        """A copy that could not be read, or is not yet synced, counts only where there is no other."""
         readable = await cls.take(
             caller, members, folders_of(names), timeout_s, readable_only=True, starts=starts
         )

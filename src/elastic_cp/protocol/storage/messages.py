@@ -147,7 +147,7 @@ class CountCopies(Request[dict[str, dict[str, bool | None]]], frozen=True):
 class ListFolders(Request[dict[str, list[str]]], frozen=True):
     paths: tuple[str, ...]
     readable_only: bool = False
-    """Leaves out the files whose last reading failed."""
+    """Leaves out the files whose last reading failed, and those that may not be durable yet."""
     starts: tuple[str, ...] = ("",)
     """And those whose names begin in another way."""
 
