@@ -22,6 +22,7 @@ from elastic_cp.cluster.network.server import serve
 from elastic_cp.cluster.ping import ping
 from elastic_cp.cluster.processes.heap_trim import Collector, keep_within
 from elastic_cp.cluster.processes.launch import NodePlan
+from elastic_cp.cluster.processes.loop_guard import guard_running_loop
 from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.cluster.processes.run_queue import ask_kernel
@@ -80,6 +81,7 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
             async with serve(listener, node.handle, config.key, config.server_tls):
                 log.info("%s (incarnation %s) listens on %s", me.id, me.incarnation, me.address)
                 on_ready()
+                guard_running_loop()
                 assert host.pools is not None
                 trimming = keep_within(me.memory_bytes, host.pools.are_in_use)
                 await every([node.run(), watch_mounts(host), trimming])
