@@ -67,6 +67,6 @@ The planted bug `NoRefit` once went uncaught. The killed node returned, and a th
 
 ## A third reading
 
-Another model read these replacements. It found the rule on searches, the takeover and the rare meeting as strict as before, and three changes weaker. Two were tightened as it proposed: the test at full size names who opened a block, and the rule on neighbours excuses only a planned epoch whose predecessor trained. One is left. Until every block has exchanged after a failure, the new rule on the center's total misses a doubled block of under half the mean size, even if only one was lost.
+Another model read these replacements. It found the rule on searches, the takeover and the rare meeting as strict as before, and three changes weaker. Two were tightened as it proposed: the test at full size names who opened a block, and the rule on neighbours excuses only a planned epoch whose predecessor trained. One is left. Until every block has exchanged after a failure, the new rule on the center's total misses a doubled block of under half the mean size, even if only one was lost. It has since been tightened: the allowance needs two blocks that were lost together, and ends with their exchanges. The rule on searches has got a forgery for `is_lost`.
 
 The fixture that spreads the commands' jobs had lost its wait for the nodes, so a first test once found no machine. It waits again.

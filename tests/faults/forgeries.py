@@ -414,6 +414,17 @@ def a_generation_that_follows_an_unwritten_one(story):
     story.repeat(story.where("trial", job=story.job)[-1], generation=1000)
 
 
+@breaks("a failure in the search costs one generation at most")
+def a_search_that_begins_again_although_a_node_has_its_model(story, stored_after_s=-1.0):
+    trial = story.where("trial", job=story.job)[0]
+    opened = story.where("opened", job=story.job, epoch=trial["epoch"])[0]
+    story["stored"].append(
+        opened | {"kind": "stored", "name": "model/0", "checksum": 0, "t": opened["t"] + stored_after_s}
+    )
+    opening = next(each for each in story.history if each["epoch"] >= trial["epoch"])
+    opening["searches"] = {trial["rank"]: {"generations": 1, "done": False, "models": {"model/0": 0}}}
+
+
 @breaks("only a tiny job leaves its search unsaved, for 3 s")
 def an_unsaved_model_of_a_job_with_a_grid(story):
     trial = story.where("trial", job=story.job)[0]

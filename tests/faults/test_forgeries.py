@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.checker import check, coverage
-from tests.faults.forgeries import FORGERIES, Story
+from tests.faults.forgeries import FORGERIES, Story, a_search_that_begins_again_although_a_node_has_its_model
 from tests.faults.record import Record
 from tests.faults.scenario import audit, scenario
 from tests.faults.testbed import SCRUBBING
@@ -35,4 +35,6 @@ def test_each_forgery_breaks_its_rule_and_each_rule_has_one(record):
         return rule in check(story, stall_limit_s=5).broken
 
     assert not [(rule, forge.__name__) for rule, forge in FORGERIES if not is_caught(rule, forge)]
+    a_search_that_begins_again_although_a_node_has_its_model(repaired := Story(record), stored_after_s=0.07)
+    assert "a failure in the search costs one generation at most" not in check(repaired).broken
     assert "no huber job was exported after a recovery" in check(record, is_long=True).broken[coverage.RULE]

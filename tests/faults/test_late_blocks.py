@@ -4,6 +4,7 @@ import pytest
 
 from tests.faults import planted_terms
 from tests.faults.checker import check
+from tests.faults.checker.center import ONCE
 from tests.faults.record import Record
 from tests.faults.scenario import scenario
 from tests.faults.testbed import IN_ROWS
@@ -39,4 +40,9 @@ def test_a_lost_block_joins_workers_that_go_on_and_its_absence_is_caught(tmp_pat
     for step in record["step"]:
         if step["step"] >= late["step"]:
             step["exchanges"] = [each for each in step["exchanges"] if each[0] != late["block"]]
-    assert "the last step refits every block" in check(record).broken
+    broken = check(record).broken
+    assert "the last step refits every block" in broken and ONCE not in broken
+    for step in record["step"]:  # One block alone inherits no guess, so a small error is none of that.
+        if step["step"] >= late["step"] and step["rule"]["mass"] is not None:
+            step["rule"]["mass"] = 1.01 * step["rule"]["mass"]
+    assert ONCE in check(record).broken

@@ -59,6 +59,7 @@ def check(record, ledger, findings):
             replay.check_resumed([each for number, each in replays[fit].items() if number >= since])
         elif latest:
             replay.check_start(latest, centers.get(origins[job, latest["version"]]))
+        replay.take_guesses(replays[fit].values())
         replays[fit][epoch] = replay
         for step in replay.steps():
             if manifest := manifests[job, epoch].pop(step, None):
@@ -99,6 +100,10 @@ class Replay:
         self.history = {}
         """By step: the rows and the sequence numbers."""
         self._unfitted = set()
+        late = self._sequences.keys() - {event["block"] for event in events["work"] if event["goes_on"]}
+        self._guessed = late if self.goes_on and len(late) > 1 else set()
+        """The blocks that may share their counts with another lost one, until their next exchange."""
+        self._guessed_at = {}
         self._parts, self._staged_at = {}, {}
         self._standing = defaultdict(dict)
         self._reads = defaultdict(list)
@@ -162,6 +167,10 @@ class Replay:
         if self.goes_on:  # Nobody has read the rows of a block that was never let in.
             self.rows = next((rows for rows, own in states[::-1] if own == self._sequences), {}) | self.rows
 
+    def take_guesses(self, earlier):
+        for other in earlier if self.goes_on else ():
+            self._guessed |= other._guessed_at.get(self.first_step, set())
+
     def _check_kept(self, earlier):
         mode = self._problem.slice_mode
         for work in self._events["work"]:
@@ -195,14 +204,14 @@ class Replay:
                 _same(rule, event["rule"]), "P2 every owner gets the same weights", f"step {event['step']}"
             )
             exchanges[event["step"]].update(map(tuple, event["exchanges"]))
-        unheard = set(self._sequences)
+        self._guessed_at[self.first_step] = guessed = self._guessed
         for step in sorted(rules):
             self._apply(Rule(**rules[step]), sorted(exchanges[step]))
             for block in (block for block, its_step in admitted.items() if its_step == step):
                 self._check_reads(block, self._sequences[block])
                 self._findings.seen["blocks that joined late"] += 1
-            unheard -= {block for block, _ in exchanges[step]}
-            self._check_mass(Rule(**rules[step]), step, may_estimate=self.goes_on and bool(unheard))
+            self._guessed_at[step] = guessed = guessed - {block for block, _ in exchanges[step]}
+            self._check_mass(Rule(**rules[step]), step, may_estimate=bool(guessed))
             self.history[step] = (dict(self.rows), dict(self._sequences))
             yield step
 
