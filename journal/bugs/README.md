@@ -9,7 +9,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | Bug | Cases |
 |---|---|
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
-| [A copy that is not yet synced can be counted](an-unsynced-copy-was-counted.md) |  |
 | [A paused node once never came back](a-paused-node-never-came-back.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
@@ -39,6 +38,9 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A copy that was not yet synced could be counted](an-unsynced-copy-was-counted.md) |  |
+| [A round that lacked a restarted block's gain could still end a fit](a-restarted-blocks-round-ended-a-fit.md) |  |
+| [A fit began again when its search's winner or its labels were lost](a-fit-began-again-for-its-lost-search.md) |  |
 | [Fifty clients at once wait minutes for small jobs on weak machines](a-burst-of-clients-waits-for-minutes.md) | cluster 21 |
 | [A ledger of three survives no further fault during `cluster replace`](a-fault-during-a-replacement-stops-a-ledger-of-three.md) |  |
 | [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |

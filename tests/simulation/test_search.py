@@ -12,7 +12,10 @@ from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.search import generation_steps
+from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import epoch_start
+from elastic_cp.protocol.train.messages import Work
+from elastic_cp.protocol.train.versions import Versions
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, reply, request, written
 from tests.simulation.world import World
@@ -72,6 +75,31 @@ def test_a_search_whose_models_are_lost_begins_again(flaw):
         assert 0 in generations
 
     play(story, World(0))
+
+
+@pytest.mark.parametrize("lost", ["winner", "labels"])
+@pytest.mark.parametrize("with_the_workers", [False, True])
+def test_training_goes_on_from_memory_when_what_it_began_with_is_lost(lost, with_the_workers, monkeypatch):
+    """Before its first version. It begins again only if the workers have lost their rows too."""
+    monkeypatch.setattr(Versions, "wants_pin", lambda _: False)
+
+    async def story(world):
+        job, asked = await users.submit(world, exchanges=12, grid=(BLOCKS, 1, 1)), []
+        await world.when(lambda seen: request("Apply")(seen) and seen.detail.request.step == 4)
+        record = world.records[job]
+        folder = record.searches[record.rank].models[0] if lost == "winner" else record.layout.dictionaries
+        for place in holders(world, folder.name(0)):
+            place.platter.become({n: file for n, file in place.platter.files.items() if n != folder.name(0)})
+        world.watchers.append(lambda seen: seen.what == "request" and asked.append(seen.detail.request))
+        for place in world.places if with_the_workers else followers(world)[:1]:
+            place.kill()
+            place.start()
+        assert (await finished(world, job)).state == "converged"
+        began_at = next(each.step for each in asked if isinstance(each, Work))
+        assert (began_at == 0) == with_the_workers
+        assert any(isinstance(each, RunTrial) for each in asked) == (with_the_workers and lost == "winner")
+
+    play(story, World(0, BLOCKS))
 
 
 @pytest.mark.parametrize("seed", range(2))

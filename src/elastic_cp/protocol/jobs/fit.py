@@ -44,7 +44,11 @@ class Fit:
         """The layout in the ledger, and the one that the epoch works on."""
         self._assignment: reassigning.Assignment | None = None
         self._has_loaded = stored.epoch == view.epoch.number
-        self._must_search = generation_steps.is_due(view, stored)
+        self._is_search_due = generation_steps.is_due(view, stored)
+        found = self._writer.record.searches.get(self._writer.record.rank)
+        has_trained = found and found.standings.done and live_center.may_be_kept(view)
+        self._must_search = self._is_search_due and not has_trained
+        """A search whose winner is lost is not repeated, unless the workers turn out to lack a center too."""
         self._resumed: Start | None = None
         self._blocks_back = asyncio.Event()
         self._has_brought_back = self._goes_on = False
@@ -67,6 +71,8 @@ class Fit:
     async def _search_and_train(self, pacing: Pacing) -> None:
         """The owners need what a search finds. Neither they nor a search with room wait for lost blocks."""
         view, layout, assignment = self._view, self._layout, self._assignment
+        if self._is_search_due and not self._must_search:
+            await self._changed.until(lambda: self._resumed or self._must_search)
         if self._must_search:
             if assignment or room.building_in_turn(view, layout.memory):
                 await self._blocks_back.wait()
@@ -110,6 +116,9 @@ class Fit:
             return
         view, layout, assignment = self._view, self._layout, self._assignment
         newest = await live_center.newest(view, layout, assignment)
+        if newest.is_fresh and self._is_search_due:
+            self._must_search = True
+            return self._changed.notify()
         newest = dataclasses.replace(newest, late=None) if self._earned else newest
         self._resumed = await epoch_start.serve(view, layout, newest, assignment)
         if late := self._resumed.late:

@@ -18,6 +18,7 @@ from elastic_cp.protocol.listing.readers import check_readers, note_blind, reade
 from elastic_cp.protocol.load import copies, load_steps, room, sums
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.train.epoch_start import lost_labels, lost_version
+from elastic_cp.protocol.train.live_center import may_be_kept
 from elastic_cp.protocol.windows.versions import job_inputs
 
 
@@ -54,7 +55,9 @@ async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
     await copies.place_blocks(view, layout)
     if room.building_in_turn(view, layout.memory):
         raise Stall("too few nodes are left to read all of it at once")
-    if not lost_version(view):  # Memory may not hold the blocks twice, but their workers' rows go with them.
+    twice = [replace(each, kept=each.kept + each.building) for each in layout.memory]
+    if not (lost_version(view) or (may_be_kept(view) and room.all_fits(view, twice))):
+        # The workers' rows go with their blocks.
         await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))
     await load_steps.fill_again(view, inputs, layout.grid, range(layout.grid.blocks))
     epoch, sharding, blocks, shards = view.epoch, layout.sharding, by_node(view.blocks), by_node(view.owners)

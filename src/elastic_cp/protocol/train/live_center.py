@@ -83,6 +83,12 @@ def from_the_ledger(record: JobRecord, layout: Layout, assignment: Assignment | 
     return Start(_for_blocks(snapshot, layout), {}, {}, _kept_ranges(assignment, []) if assignment else {})
 
 
+def may_be_kept(view: View) -> bool:
+    """Whether some worker has rows that training might go on from."""
+    kept = (each for opened in view.opened.values() for each in opened.positions.values())
+    return any(each.epoch > view.writer.record.rolled_back_in and can_go_on_from(each, view) for each in kept)
+
+
 async def newest(view: View, layout: Layout, assignment: Assignment | None = None) -> Start:
     """From the newest step of which all shared rows are left, or else from the ledger."""
     record, sharding = view.writer.record, layout.sharding
