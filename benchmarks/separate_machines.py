@@ -6,10 +6,12 @@
 TAPS is a local folder of every machine, with eight weeks and one more for each refresh. The steps are `files`
 (a cold fit), `add` (the first eight weeks), `window` (a cold fit of those), `refresh`, `question` (without
 riders) and `questions` (eight at once). RESULTS remembers how far they have got. Each prints its seconds, and
-its total for comparing with the generator's. Only the command is used, so any release can be timed.
+its total for comparing with the generator's. Only the command is used, so any release can be timed. `--traces`
+keeps each fit's trace for `time_table.py`.
 """
 
 import argparse
+import gzip
 import json
 import shlex
 import shutil
@@ -28,6 +30,7 @@ STEPS = ("files", "add", "window", "refresh", "question", "questions")
 class Weekly:
     def __init__(self, args: argparse.Namespace) -> None:
         self._args, self._last = args, args.results / "last"
+        self._commands: list[tuple[str, float, float, str]] = []
         self._has_refresh = self._succeeds("refresh", "--help")
 
     def files(self) -> dict:
@@ -72,11 +75,23 @@ class Weekly:
         with ThreadPoolExecutor(8) as pool:
             return {"each": [own["seconds"] for own in pool.map(self.question, range(4, 12))]}
 
+    def keep_traces(self, folder: Path) -> None:
+        """Of the step's last fit, with the times at which its command began and ended."""
+        for name, began, ended, job in self._commands[-1:]:
+            path = folder / f"{name}-{job}.json"
+            self._run("trace", job, "--out", path)
+            trace = json.loads(path.read_text()) | {"command": [began, ended]}
+            path.with_suffix(".json.gz").write_bytes(gzip.compress(json.dumps(trace).encode(), 3))
+            path.unlink()
+        self._commands.clear()
+
     def _fit(self, name: str, *words: object) -> dict:
         out = self._args.results / name
         shutil.rmtree(out, ignore_errors=True)
+        began = time.time()
         self._run(*words, "--out", out)
-        result = json.loads((out / "result.json").read_text())
+        ended, result = time.time(), json.loads((out / "result.json").read_text())
+        self._commands.append((name, began, ended, result["job"]))
         phases = {phase: round(spent, 1) for phase, spent in result["seconds"].items()}
         return {key: result[key] for key in ("job", "total", "fit")} | {"phases": phases}
 
@@ -105,6 +120,7 @@ def main() -> None:
     parser.add_argument("steps", nargs="+", choices=STEPS)
     parser.add_argument("--command", type=shlex.split, default="elastic-cp")
     parser.add_argument("--timeout", type=float, default=240, help="seconds for each command")
+    parser.add_argument("--traces", type=Path, metavar="FOLDER")
     args = parser.parse_args()
     args.results.mkdir(parents=True, exist_ok=True)
     weekly = Weekly(args)
@@ -112,6 +128,8 @@ def main() -> None:
         began = time.monotonic()
         figures = getattr(weekly, step)()
         print(step, json.dumps({"seconds": round(time.monotonic() - began, 1)} | figures), flush=True)
+        if args.traces:
+            weekly.keep_traces(args.traces)
 
 
 if __name__ == "__main__":

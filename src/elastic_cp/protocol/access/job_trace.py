@@ -37,7 +37,11 @@ async def trace(control: Control, job: str) -> dict[str, Any]:
     return {
         "traceEvents": list(_events(record, {node: spans for node, spans in replies.items() if spans})),
         "displayTimeUnit": "ms",
-        "metadata": {"job": job, "missing_nodes": [node for node in replies if replies[node] is None]},
+        "metadata": {
+            "job": job,
+            "submitted_at": record.submitted_at,
+            "missing_nodes": [node for node in replies if replies[node] is None],
+        },
     }
 
 
