@@ -4,6 +4,7 @@ python benchmarks/machine_use.py FOLDER/MACHINE.csv.gz
 """
 
 import gzip
+import re
 import signal
 import sys
 import threading
@@ -12,6 +13,7 @@ from typing import NamedTuple
 
 import psutil
 
+OURS = re.compile(r"elastic_cp|elastic-cp$")
 PERIOD_S = 0.1
 LOOKS_FOR_NODES_EVERY = 30
 
@@ -38,7 +40,7 @@ def our_processes() -> list[psutil.Process]:
     return [
         process
         for process in psutil.process_iter(["cmdline"])
-        if any(word.endswith(("elastic-cp", "elastic_cp")) for word in (process.info["cmdline"] or [])[:3])
+        if any(OURS.search(word) for word in (process.info["cmdline"] or [])[:4])
     ]
 
 

@@ -5,3 +5,59 @@
 On [70 machines](the-refresh-on-separate-machines.md) the refresh mostly waited. But the leader's work, the depth of the trees, the slowest of all machines and the client's link all grow with the cluster, and no smaller run shows which of them counts at 512. So, before choosing what to speed up: at full size, when do half, nine tenths and all of the machines end each phase, what do they do until then, and why are the last ones last?
 
 Only the full size answers that. It is rehearsed on eight machines.
+
+## The method
+
+`benchmarks/separate_machines.py --traces` ran the jobs on 499 one-core VMs (AMD EPYC, some without AVX-512), and a client of four cores. No more than 500 machines are to be had. Their network is tunnelled through their own cores. The window has 5.44 billion taps of 68 million cards, since a tenth of the 40 million are replaced each week. A week is 217 files, on as many machines. There is no shared storage, so the export goes through the client. Every total equalled the generator's.
+
+`benchmarks/machine_use.py` recorded each machine's processor, link and disk ten times a second, and `benchmarks/time_table.py` laid those records beside the trace. Times are seconds since the submission. Shares are of the stage's machines, until nine tenths of them had ended it. A machine waits *for data* while it is idle within its own part, and *for others* before and after. The last column says by how many seconds the last hundredth differ from the median machine, and how their time for a pass compares with its: near 1 they had more work, and near 2 they are slower.
+
+## The limit
+
+| A worker's part of a refresh | Counted as | Seconds |
+|---|---|---|
+| Decoding 1.4 million new taps | 96 ns a tap, as DuckDB scans them | 0.13 |
+| Moving 35 MB: the week once, two copies of its tiles, three exchanges | 21 ms a MB of kernel and tunnel, as measured below | 0.75 |
+| Opening 11 million taps | The prototype's 4.4 ns a tap, doubled for these processors | 0.1 |
+| Three passes | The median machine's 0.27 s | 0.8 |
+| The command, and ten rounds of calls | | 0.4 |
+| **Before the export,** if all machines were as quick as the median and none waited | | **2.2** |
+| The export to shared storage | A node renders in 0.12 s | 0.2 |
+| Or through one client | 1.85 GB, at the 300 MB/s of its best second | 6.2 |
+
+So the limit here is **8.4 s**, of which three quarters are the client's link. It is an estimate from measured rates.
+
+## The first table, at `657ee745`
+
+Three refreshes took **36.2, 33.5 and 38.5 s**, four times the limit. A fourth took 42.3 under a profiler. `fe49e0b7` once took 32 on other such machines. This is the quickest:
+
+| Stage | Nodes | From | Half | 90% | Last | Computing | Kernel | Tunnel, etcd | Disk | Stolen | For data | For others | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read and shuffle | 217 | 1.8 | 5.4 | 5.6 | 6.5 | 20% | 8% | 16% | 0% | 8% | 38% | 10% | began late 1.5, lost the core 0.8; passes ×1.3 |
+| Write the week | 256 | 6.7 | 7.1 | 7.2 | 7.9 | 50% | 10% | 15% | 0% | 6% | 3% | 15% | computed 0.4, lost the core 0.2; passes ×2.0 |
+| Open the window | 495 | 9.4 | 10.5 | 10.9 | 11.8 | 29% | 18% | 13% | 0% | 5% | 6% | 29% | computed 0.5, lost the core 0.6; passes ×1.6 |
+| Labels and blocks | 495 | 11.8 | 13.3 | 13.3 | 13.8 | 12% | 2% | 10% | 0% | 3% | 65% | 7% | computed 0.4, lost the core 0.1; passes ×1.0 |
+| Save the labels | 495 | 11.9 | 12.1 | 12.2 | 15.0 | 31% | 5% | 19% | 1% | 5% | 6% | 33% | began late 0.1, computed 1.2, lost the core 0.7, waited 0.3; passes ×1.9 |
+| Search or warm check | 32 | 16.0 | 16.4 | 16.5 | 16.9 | 28% | 8% | 12% | 0% | 3% | 32% | 18% | computed 0.2, lost the core 0.3; passes ×1.8 |
+| Pass 1 | 495 | 17.3 | 17.8 | 17.9 | 18.7 | 51% | 7% | 11% | 0% | 3% | 3% | 26% | began late 0.3, computed 0.2, lost the core 0.3; passes ×1.6 |
+| Pass 2 | 495 | 19.1 | 19.4 | 19.5 | 20.6 | 56% | 3% | 9% | 0% | 2% | 4% | 26% | began late 0.2, computed 0.3, lost the core 0.3; passes ×2.2 |
+| Pass 3 | 495 | 21.0 | 21.3 | 21.3 | 21.9 | 48% | 3% | 7% | 0% | 2% | 7% | 33% | began late 0.1, computed 0.1, lost the core 0.2; passes ×1.8 |
+| Save and score | 495 | 21.9 | 22.4 | 22.4 | 22.7 | 15% | 7% | 18% | 0% | 5% | 36% | 19% | began late 0.1, waited 0.1; passes ×0.8 |
+| Export | 496 | 23.8 | 27.5 | 30.5 | 31.2 | 3% | 1% | 5% | 0% | 1% | 2% | 88% | began late 3.7; passes ×1.1 |
+
+The command began 1.3 s before the submission, and ended at 32.2. Between the rows, the leader alone worked.
+
+**The machines mostly wait.** Of the 33.5 s, a worker computed for 3.0 s, spent 0.9 in the kernel and 2.5 in its tunnel (1.5 of that also when idle), lost 0.8 to its host, and was idle for 27.1. It never waited for its disk. So quicker kernels can gain 3 s at most.
+
+| Where the 33.5 s go | Seconds | Cause |
+|---|---|---|
+| The export | 8.5 | The client's link, which averages 230 MB/s, and 2.6 s of handshakes on its one loop |
+| The long tails, from 90% to the last | 7.1 | Mostly slower machines, whose hosts and tunnels also take their core. In saving the labels, about a dozen nodes have ten times the work, and everyone waits 1.2 s more for them. |
+| Nothing but the command or the leader at work | 8.1 | Two listings, and rounds of calls that cost the leader 0.1 to 0.5 s each. It also read input and served tiles, with its core full. |
+| Stages, up to their 90% | 9.8 | Only 217 machines read, and they wait for relays longer than they compute. Two thirds of "labels and blocks" is waiting for the owners of labels. |
+
+The other jobs, once each: adding eight weeks 56.4 s; a cold fit of the dataset 35.5; a cold fit of the files 55.0, of which one machine's tail in the shuffle is 6.4; a question without riders 13.4.
+
+**Our wrong guess.** We had put most of our work into the processor time of opening and training, and halved the first. At this size they are 2 s of 33. The 70 machines had warned of that, but had hidden the export, the tails and the leader, which all grow with the cluster.
+
+This run cost 133 core-hours, with its rehearsal.
