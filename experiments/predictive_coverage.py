@@ -17,8 +17,7 @@ import pandas as pd
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.prediction import general, held_out
 from elastic_cp.model.prediction.interval import interval, unbeaten
-from elastic_cp.model.prediction.smoothed_model import is_sparse
-from elastic_cp.model.problem import Settings
+from elastic_cp.model.problem import Settings, is_sparse
 from elastic_cp.model.scoring.baseline import baseline
 from tests.model.inprocess import Job
 from tests.model.planted import full, partitioned

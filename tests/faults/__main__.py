@@ -24,7 +24,7 @@ from tests.faults.curator import Curator
 from tests.faults.local_testbed import LocalTestbed
 from tests.faults.record import Record, Recorder
 from tests.faults.scenario import audit
-from tests.faults.testbed import IN_ROWS, LONG_FORM, Testbed, until
+from tests.faults.testbed import IN_ROWS, LONG_FORM, THINNED, Testbed, until
 from tests.faults.workload import Workload
 
 EXPORTERS = 3
@@ -46,6 +46,7 @@ def parse():
     add("--datasets", action="store_true", help="datasets are changed and fitted beside the other jobs")
     add("--zones", type=int, default=0, help="into which the machines are assigned")
     add("--rows", action="store_true", help="relays and heads, however few the nodes")
+    add("--wide", action="store_true", help="Poisson blocks touch, and so hold, only some of the stations")
     add("--seconds", type=float, default=300, help="the least; the run goes on until it has met every case")
     add("--most-seconds", type=float, default=1800, help="after which it stops waiting for cases")
     add("--seed", type=int, default=0)
@@ -85,6 +86,7 @@ def loaded(options, cluster_path, recorder, data, bucket=None):
     results, blocks = options.out / "results", options.blocks or nodes
     terms = {"blocks": blocks, "exporters": EXPORTERS, "bucket": bucket}
     with Clients(cluster_path, recorder, data, results, **terms) as clients:
+        clients.wide = options.wide
         assert until(lambda: sum(node["alive"] for node in clients.nodes() or ()) >= nodes), "too few nodes"
         curator = Curator(clients, data) if options.datasets else contextlib.nullcontext()
         with (
@@ -119,6 +121,7 @@ def main():
         kind = LocalTestbed if options.local else Testbed
         nodes = options.nodes // options.machines
         environment = LONG_FORM | (IN_ROWS if options.rows else {}) | {"FAULTS_ZONES": str(options.zones)}
+        environment |= THINNED if options.wide else {}
         terms = {"nodes": nodes, "environment": environment, "prefixes": [PREFIX] if options.objects else []}
         storage = _bucket_in(options.out) if options.objects else contextlib.nullcontext()
         with storage as bucket, kind(options.out, options.machines, **terms) as bed:

@@ -31,6 +31,9 @@ PREFIX = "s3://lake/team"
 class Clients:
     """Calls return None where the product reports an error. Readers and exporters run throughout."""
 
+    wide = False
+    """Whether Poisson jobs fit a tensor of which a block touches only some stations."""
+
     def __init__(
         self, cluster_path, recorder, data_folder, work_folder, *, blocks=1, exporters=1, bucket=None
     ):
@@ -75,7 +78,7 @@ class Clients:
         return self._own.cluster
 
     def submit(self, *, loss="poisson", week=0, upload=False, warm_start=None, ranks=False, **options):
-        name = self._input(tensors.KIND_FOR_LOSS[loss], week)
+        name = self._input("wide" if self.wide and loss == "poisson" else tensors.KIND_FOR_LOSS[loss], week)
         source = f"{PREFIX}/{name}" if self._bucket and not upload else self._data / name
 
         def submit():

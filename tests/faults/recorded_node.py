@@ -9,7 +9,8 @@ search sees only so many entries, so that it leaves training as much to do as on
 A warm fit has few steps, so FAULTS_WARM_PACE_S delays each by that much more. FAULTS_LATE_S delays block 0.
 FAULTS_ROWS_A_NODE spreads a small tensor over the nodes without a grid, so that its ranges are assigned.
 A small tensor stands for a large one, and gets its nodes, unless FAULTS_FEW_NODES is set.
-FAULTS_ZONES divides the machines into so many zones.
+FAULTS_ZONES divides the machines into so many zones. With FAULTS_THINNED a block holds only the rows that it
+touches, however few there are.
 """
 
 import asyncio
@@ -30,6 +31,7 @@ from elastic_cp.cluster.processes import parent
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.exchange import Plan
 from elastic_cp.model.search import samples
+from elastic_cp.model.training import touched_rows
 from elastic_cp.protocol.access.shard_renderer import Render
 from elastic_cp.protocol.assignment import range_assignment
 from elastic_cp.protocol.assignment.messages import JoinRanges
@@ -117,13 +119,15 @@ class RecordedNetwork(Wrapper):
         inner = request.stage if isinstance(request, m.StageAndRead) else request
         if isinstance(inner, m.Stage):
             rows = {mode: proposal.rows for mode, proposal in inner.part.items()}
-            self._tap.write("sent", **_exchange(inner), sketch=sketch(rows))
+            subsets = {mode: proposal.subset for mode, proposal in inner.part.items() if proposal.subset}
+            self._tap.write("sent", **_exchange(inner), sketch=sketch(rows), subsets=subsets)
         if f"cut-{self._tap.me.machine}-{address.rpartition(':')[0]}" in self._tap.switches:
             await asyncio.sleep(self.silence_s)
             raise Unreachable(f"{address} does not answer")
         reply = await self._inner.call(address, request)
         if isinstance(request, m.Read | m.StageAndRead | m.RelayFirst):
-            self._tap.write("read", **_exchange(getattr(request, "read", inner)), sketch=sketch(reply))
+            read, subsets = getattr(request, "read", inner), getattr(request, "read", request).subsets
+            self._tap.write("read", **_exchange(read), sketch=sketch(reply), subsets=subsets)
         return reply
 
 
@@ -306,6 +310,8 @@ class RecordedNode(Node):
             spread_node.spread_jobs()
         if entries := int(os.environ.get("FAULTS_SAMPLE", 0)):
             samples.TRAINING = samples.SIGNED_TRAINING = (1, entries, entries)
+        if os.environ.get("FAULTS_THINNED"):
+            touched_rows.LEAST_FLOATS, touched_rows.is_sparse = 0, lambda *_: True
         if rows := int(os.environ.get("FAULTS_ROWS_A_NODE", 0)):
             allocation.ROWS_A_NODE, range_assignment.LEAST_ENTRIES = rows, rows // 2
             range_assignment.is_put_off = lambda *_: False  # A held job would never get to its assignment.
@@ -365,6 +371,8 @@ class RecordedNode(Node):
                 await self._wait_while("brake")
         if isinstance(request, m.Serve):
             await self._wait_while(f"rank-{request.problem.settings.rank}")
+        if isinstance(request, m.Read) and request.subsets and (request.epoch, request.shard) in self._unread:
+            await self.handle(replace(request, subsets={}))  # The replay starts from every row.
         try:
             reply = await super().handle(request)
         except ElasticError:
@@ -480,7 +488,7 @@ class RecordedNode(Node):
         if (request.epoch, request.shard) in self._unread:
             self._unread.remove((request.epoch, request.shard))
             self._tap.write("start", **_exchange(request), rows=rows)
-        self._tap.write("read", **_exchange(request), sketch=sketch(rows))
+        self._tap.write("read", **_exchange(request), sketch=sketch(rows), subsets=request.subsets)
 
 
 def _epoch(epoch):

@@ -11,6 +11,7 @@ PLANTED_RANK = 3
 FILES = 4
 LEAST_RIDERS = 600
 RIDERS_A_BLOCK = 8
+WIDE_STATIONS = 550
 WEEKS = (0, 1)
 KIND_FOR_LOSS = {
     "poisson": "counts",
@@ -43,8 +44,12 @@ def write_all(folder, riders):
 def make(kind, riders, week):
     """The nonzeros, and the planted factors with a row for every label. Each week has 10% new riders."""
     shape = (riders, 8, 6, 2) if kind == "dense" else (riders, 20, 12, 4)
+    shape = (riders, WIDE_STATIONS, 4, 2) if kind == "wide" else shape
     patterns = np.random.default_rng(0)
     shared = [patterns.dirichlet(np.full(size, 0.5), PLANTED_RANK).T for size in shape[1:]]
+    if kind == "wide":  # Most stations are so rare that only a block or two has them.
+        shared[0] *= np.arange(1, WIDE_STATIONS + 1)[:, None] ** -1.7
+        shared[0] /= shared[0].sum(axis=0)
     first = week * riders // 10
     habits = 60 * patterns.dirichlet(np.full(PLANTED_RANK, 0.5), first + riders)
     means = np.einsum("ir,jr,kr,lr->ijkl", habits[first:], *shared, optimize=True)

@@ -25,6 +25,8 @@ SCRUBBING = {"FAULTS_SCRUB_S": "4"}
 """The environment of a cluster that must find damage by itself."""
 IN_ROWS = {"FAULTS_WIDEST": "2"}
 """That of a small cluster with the relays and heads of a large one."""
+THINNED = {"FAULTS_THINNED": "1"}
+"""That of a cluster whose blocks hold only the rows that they touch, however small the tensor."""
 WITH_SPARES = {"FAULTS_NODES_A_SPARE": "4"}
 """That of a small cluster whose jobs keep spare nodes, unless they are given a grid."""
 REASSIGNING = {"FAULTS_ROWS_A_NODE": "2000"}

@@ -13,7 +13,7 @@ import numpy as np
 from elastic_cp.model.block import Block
 from elastic_cp.model.control.controller import Controller
 from elastic_cp.model.control.tally import Tallier
-from elastic_cp.model.exchange import Plan, Report, Verdict
+from elastic_cp.model.exchange import Plan, Proposal, Report, Verdict
 from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.scoring.baseline import baseline
@@ -21,6 +21,7 @@ from elastic_cp.model.search import samples, tournament
 from elastic_cp.model.search.searcher import make_searcher
 from elastic_cp.model.training.center import initial_rows, merge
 from elastic_cp.model.training.replica import make_replica
+from elastic_cp.model.training.touched_rows import thinned, touched_rows
 
 
 class ToldController(Controller):
@@ -164,6 +165,7 @@ class Job:
     def __post_init__(self):
         tensor = self.tensor
         self.problem = tensor.problem(self.settings, warm=self.earlier is not None)
+        self.subsets = [touched_rows(self.problem, block) for block in tensor.blocks]
         self.found, self.standings = self.earlier, None
         if self.searchers and samples.is_searched(self.problem):
             self.found, self.standings = search(tensor, self.problem, self.earlier, self.searchers, self._map)
@@ -189,10 +191,13 @@ class Job:
             return list(pool.map(function, *items))
 
     def _make_replica(self, index):
-        return make_replica(self.problem, index, self.tensor.blocks[index], self.tensor.block_margins(index))
+        own = thinned(self.tensor.blocks[index], self.tensor.block_margins(index), self.subsets[index])
+        return make_replica(self.problem, index, *own)
 
     def read(self, index):
         factors = [self.center[mode][layer].view() for mode, layer in enumerate(self.tensor.layers[index])]
+        for mode, subset in self.subsets[index].items():
+            factors[mode] = subset.take(factors[mode])
         for rows in factors:
             rows.flags.writeable = False
         return factors
@@ -246,8 +251,10 @@ class Job:
         for mode, layers in enumerate(self.center):
             offered = [[] for _ in layers]
             for index in sorted(proposals):
-                if proposals[index][mode] is not None:
-                    offered[self.tensor.layers[index][mode]].append(proposals[index][mode])
+                if (own := proposals[index][mode]) is not None:
+                    if subset := self.subsets[index].get(mode):
+                        own = Proposal(own.rows[:-1], subset=subset)
+                    offered[self.tensor.layers[index][mode]].append(own)
             center.append(
                 [merge(self.problem, rule, mode, *pair) for pair in zip(layers, offered, strict=True)]
             )

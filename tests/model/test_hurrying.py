@@ -22,7 +22,7 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
 ):
     plans, exchanged = iter([Plan(passes=0), Plan(refit=True), None]), []
 
-    problem = SimpleNamespace(slice_mode=0)
+    problem = SimpleNamespace(slice_mode=0, settings=SimpleNamespace(is_poisson=False))
     order = Work(None, problem, 0, 0, {}, Plan(brief=brief), {}, (), 0, None, ())
 
     class Link:
@@ -32,7 +32,7 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
             pass
 
         async def first_rows(self):
-            return ["rows"]
+            return ["rows"], {}
 
         async def start_from(self, *_):
             pass

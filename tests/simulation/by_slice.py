@@ -45,7 +45,7 @@ def reassigning(world):
 def _numerics(world, witness, spend):
     return dataclasses.replace(
         _BLOCK_NUMERICS(witness, spend),
-        make_replica=lambda problem, _, block, margins: Replica(world, problem, block, spend),
+        make_replica=lambda problem, _, block, margins: Replica(world, problem, block, margins, spend),
         make_controller=Controller,
         make_searcher=lambda problem, *samples: Searcher(problem, samples[-1], spend),
     )
@@ -58,7 +58,8 @@ def _by_slice(problem):
 class Replica:
     """A period of all slices takes four times the settings' milliseconds."""
 
-    def __init__(self, world, problem, block, spend):
+    def __init__(self, world, problem, block, margins, spend):
+        self._margins = margins
         self._world, self._problem, self._block, self._spend = world, problem, block, spend
         self._seconds = problem.settings.batch / 250 * block.sizes[0] / len(SLICES)
         self.momentum, self._slices, self.counts = Momentum(), {}, {}
@@ -88,7 +89,12 @@ class Replica:
             if at not in self._slices:
                 block = run_of_slices(self._block, at, at + 1)
                 self._slices[at] = counting.Replica(
-                    _by_slice(self._problem), SLICES[row[0]], block, self._world.center, lambda _: None
+                    _by_slice(self._problem),
+                    SLICES[row[0]],
+                    block,
+                    self._margins,
+                    self._world.center,
+                    lambda _: None,
                 )
             yield self._slices[at], [row[None], *factors[1:]]
 

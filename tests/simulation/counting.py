@@ -4,6 +4,7 @@ Column 0 of a row is its label's mark, and never changes. Column 1 + b starts at
 Each exchange draws a serial that no other has, and proposes to add the difference between that and the value
 that it read. So the column holds the serial of b's last exchange exactly when each of b's exchanges was
 added once. As in the real model, an exchange may leave the private rows alone, and a later one catches up.
+Where blocks may hold only some rows of a mode, an exchange counts only in those that its entries touch.
 At a rank above RANK, the further columns stay at 1.
 
 The settings steer it: `seed` tells jobs apart, `period` is the exchanges that each block must make, `batch`
@@ -35,6 +36,7 @@ from elastic_cp.model.paging.paged import is_paged, paged
 from elastic_cp.model.prediction.estimate import Estimate
 from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.training.momentum import Momentum
+from elastic_cp.model.training.touched_rows import has_rest, thinned_modes
 from elastic_cp.protocol.core.numerics import Numerics
 
 MOST_BLOCKS = 8
@@ -60,7 +62,9 @@ def loss(cell_rows, values):
 def numerics(witness, spend):
     """`witness` is shown all that workers read, and hands out serials. `spend` lets time pass."""
     return Numerics(
-        make_replica=lambda problem, index, block, _: Replica(problem, index, block, witness, spend),
+        make_replica=lambda problem, index, block, margins: Replica(
+            problem, index, block, margins, witness, spend
+        ),
         baseline=lambda problem, *_: Baseline(NULL_LOSS / problem.blocks, 0.0),
         initial_rows=initial_rows,
         merge=merge,
@@ -109,7 +113,15 @@ def merge(problem, rule, mode, center, proposals):
     if _stands(problem, mode):
         center = np.array(center)
         center[:, 1:] = FIRST_SERIAL
-    return _kept_like(center, sum((proposal.rows for proposal in proposals), np.asarray(center)))
+    return _kept_like(center, sum(map(_at_every_row, proposals), np.asarray(center)))
+
+
+def _at_every_row(proposal):
+    if proposal.subset is None:
+        return proposal.rows
+    rows = np.zeros((proposal.subset.size, proposal.rows.shape[1]), np.float32)
+    rows[proposal.subset.flags()] = proposal.rows
+    return rows
 
 
 def _stands(problem, mode):
@@ -123,44 +135,54 @@ def _kept_like(earlier, rows):
 def combine(problem, rule, proposals):
     if problem.settings.method == "sync":  # As for a rule whose proposals cannot be added up.
         return list(proposals)
-    return [Proposal(sum(proposal.rows for proposal in proposals), np.ones(1))]
+    return [Proposal(sum(map(_at_every_row, proposals)), np.ones(1))]
 
 
 class Replica:
-    def __init__(self, problem, index, block, witness, spend):
+    def __init__(self, problem, index, block, margins, witness, spend):
         self._problem, self._index, self._witness, self._spend = problem, index, witness, spend
         self._values, self.momentum = block.values, Momentum()
         self._cells = list(block.indices.T)
         self._cells.insert(
             block.slice_mode, np.repeat(np.arange(len(block.starts) - 1), np.diff(block.starts))
         )
+        self._touched = {mode: np.unique(self._cells[mode]) for mode in thinned_modes(problem)}
+        self._rests = [mode for mode in self._touched if has_rest(block, margins, mode)]
         self._checked_entries = False
         self.counts = {}
         """By shared mode: in the block's column, the serial of its latest exchange."""
 
     def train(self, plan, factors, stopped):
         factors, values = list(map(np.asarray, factors)), np.asarray(self._values)
+        labelled = self._labelled(factors)
         if not self._checked_entries:
             self._checked_entries = True
-            self._witness.block_holds(self._problem, self._index, factors, self._cells, values)
-        increments = self._witness.exchanging(self._problem, self._index, factors, plan.passes < 1)
+            self._witness.block_holds(self._problem, self._index, labelled, self._cells, values)
+        increments = self._witness.exchanging(self._problem, self._index, labelled, plan.passes < 1)
         self._spend(self._problem.settings.batch / 1000)
         proposals = [None] * len(factors)
         for mode, increment in increments.items():
             proposals[mode] = Proposal(np.zeros(factors[mode].shape, np.float32), np.ones(1))
-            proposals[mode].rows[:, 1 + self._index] = increment
+            cells = self._touched.get(mode, slice(None)), 1 + self._index
+            proposals[mode].rows[cells] = increment
             if not self._problem.is_private(mode):
                 own = proposals[mode].rows.copy()
-                own[:, 1 + self._index] += factors[mode][:, 1 + self._index]
+                own[cells] += factors[mode][cells]
                 self.counts = self.counts | {mode: own}
             if _stands(self._problem, mode):
-                proposals[mode].rows[:, 1 + self._index] += factors[mode][:, 1 + self._index] - FIRST_SERIAL
+                proposals[mode].rows[cells] += factors[mode][cells] - FIRST_SERIAL
         return proposals, Report()
+
+    def _labelled(self, factors):
+        """Without the rests, once the witness has seen them."""
+        for mode in self._rests:
+            self._witness.reads_rest(self._problem, self._index, mode, factors[mode])
+        return [rows[:-1] if mode in self._rests else rows for mode, rows in enumerate(factors)]
 
     def refit(self, factors):
         given, factors = factors[self._problem.slice_mode], list(map(np.asarray, factors))
         rows = np.array(given)
-        rows[:, 1 + self._index] = self._witness.refitted(self._problem, self._index, factors)
+        rows[:, 1 + self._index] = self._witness.refitted(self._problem, self._index, self._labelled(factors))
         self._spend(self._problem.settings.batch / 1000)
         return _kept_like(given, rows)
 

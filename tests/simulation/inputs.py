@@ -58,10 +58,14 @@ def top():
 
 @functools.cache
 def folder():
-    path = Path(_scratch().name, "taps")
+    return written(_scratch().name, ROWS)
+
+
+def written(parent, rows):
+    path = Path(parent, "taps")
     path.mkdir()
     for index in range(FILE_COUNT):
-        columns = zip(*ROWS[index::FILE_COUNT], strict=True)
+        columns = zip(*rows[index::FILE_COUNT], strict=True)
         table = pa.table(dict(zip((*MODES, "count"), map(np.array, columns), strict=True)))
         pq.write_table(table, path / f"day-{index}.parquet")
     return str(path)

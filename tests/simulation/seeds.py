@@ -9,7 +9,7 @@ from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import shuffle_steps, shuffler
 from elastic_cp.protocol.search import teams
 from elastic_cp.protocol.train import routes
-from tests.simulation import inputs, users
+from tests.simulation import inputs, touched, users
 from tests.simulation.checkers.zones import declare
 from tests.simulation.faults import Faults
 from tests.simulation.world import World, narrow_tree
@@ -22,6 +22,8 @@ UNEVEN = range(4 * 10**8, 4 * 10**8 + 10**6)
 """In these seeds of each kind, machines turn slow, are measured, add up exchanges, and stop on notice."""
 TINY = range(2 * 10**8, 2 * 10**8 + 10**6)
 """In these of the crowded seeds, a job without a grid has one block and defers its writes."""
+THINNED = range(3 * 10**8, 3 * 10**8 + 10**6)
+"""In these seeds of each kind, a block holds only the rows that it touches."""
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 SMALL_TEAMS = [(allocation, "SMALLEST_TEAM", 2), (teams, "SMALLEST_TEAM", 2)]
 """So that ranks are searched side by side on the few blocks that the counting model can have."""
@@ -68,7 +70,7 @@ def make_world(seed, log=None):
     world.measures_speeds = seed % ZONED_FROM in UNEVEN
     if world.measures_speeds:
         world.limits.append((routes, "LEAST_SUMMED_BYTES", 0))
-    return world
+    return touched.thinning(world) if seed % ZONED_FROM in THINNED else world
 
 
 def _zones(draw, machines):

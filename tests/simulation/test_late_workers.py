@@ -42,7 +42,7 @@ def test_the_others_exchange_while_a_lost_block_is_away(victim, width, plant):
     @plant(inheritance, "inherit")
     async def judged(inherit, session, order):
         await inherit(session, order)
-        if order.share == 1:
+        if len(order.heirs) == 1:
             for counts in session.periods.by_block[order.block].counts.values():
                 held.append(set(np.flatnonzero(counts[:, 1 : 1 + BLOCKS].any(axis=0))) == {order.block})
 

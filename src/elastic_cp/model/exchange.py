@@ -10,6 +10,8 @@ from typing import TypeAlias
 import msgspec
 import numpy as np
 
+from elastic_cp.model.subsets import Subset
+
 Counts: TypeAlias = dict[int, np.ndarray]
 """Poisson: expected counts by shared mode, label and component."""
 
@@ -135,6 +137,8 @@ class Proposal(msgspec.Struct, frozen=True, eq=False):
     rows: np.ndarray
     share: np.ndarray | None = None
     """The weight of the rows, unless they are counts: small, and sent whole to every owner."""
+    subset: Subset | None = None
+    """Of a shard's part of counts: the rows that it has, if not all. The others do not change."""
 
 
 class Verdict(enum.Enum):

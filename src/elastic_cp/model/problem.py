@@ -1,6 +1,7 @@
 """What is being fitted. Fixed once loading ends, and the same on every node."""
 
 import math
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -14,6 +15,12 @@ Sampling = Literal["margins", "model", "strata"]
 """How the absent cells' cost is estimated. New jobs sum the heaviest cells, and sample the rest by the model.
 Earlier ones sampled all by the model, and are scored and verified so. A sample by the margins, from before
 that, is no longer drawn."""
+SPARSE = 0.05
+
+
+def is_sparse(entries: int, shape: Sequence[int]) -> bool:
+    """Whether a cell that is missing is much the same as a zero."""
+    return entries < SPARSE * math.prod(shape)
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):

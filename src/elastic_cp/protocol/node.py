@@ -111,6 +111,7 @@ class Roles:
             search.EndSearch: searching.end,
             Confirm: _acknowledge,
             inheritance.AddCounts: functools.partial(inheritance.add_counts, session),
+            inheritance.GetSubsets: functools.partial(inheritance.get_subsets, session),
             load.SurveyPiece: shuffler.survey_piece,
             load.Deliver: lambda request: shuffler_for(request).deliver(request),
             load.CountUndelivered: lambda request: shuffler_for(request).count_undelivered(request),
@@ -384,7 +385,8 @@ class Node:
     async def _stage_and_read(self, request: train.StageAndRead) -> Rows:
         stage = request.stage
         await self.handle(stage)
-        return await self.handle(train.Read(stage.epoch, stage.shard, stage.block, stage.sequence))
+        read = train.Read(stage.epoch, stage.shard, stage.block, stage.sequence, request.subsets)
+        return await self.handle(read)
 
     async def _open(self, request: Open) -> Opened:
         job, number = request.epoch.job, request.epoch.number

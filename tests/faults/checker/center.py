@@ -5,6 +5,8 @@ part serves or saves rows that differ from the replay's.
 
 An epoch's first rows are those of the latest version, or those of a later step of an earlier epoch's replay.
 Only private rows may differ from that step's, and those must be refitted before anything is made of them.
+
+A part that names a subset changes only those rows. A read of one gets them, and then the sum of the others.
 """
 
 import math
@@ -238,8 +240,12 @@ class Replay:
         for event in self._events["sent"]:
             if (part := self._parts.get(_part_name(event))) is not None:
                 rows = {mode: proposal["rows"] for mode, proposal in part.items()}
+                subsets = {mode: each["subset"] for mode, each in part.items() if each["subset"]}
+                self._findings.seen["parts with only some rows"] += bool(subsets)
                 self._require(
-                    has_sketch(rows, event["sketch"]), "P2 a part arrives as it was sent", _part_name(event)
+                    has_sketch(rows, event["sketch"]) and subsets == event["subsets"],
+                    "P2 a part arrives as it was sent",
+                    _part_name(event),
                 )
 
     def _apply(self, rule, exchanges):
@@ -273,7 +279,7 @@ class Replay:
         by_node = defaultdict(list)
         for name in names:
             if mode in self._parts[name]:
-                by_node[self._staged_at[name]].append(Proposal(**self._parts[name][mode]))
+                by_node[self._staged_at[name]].append(_at_every_row(**self._parts[name][mode]))
         own = by_node.pop(self._owners[shard], [])
         if loss_of(self._problem).by_counts:
             return own + [Proposal(sum(each.rows for each in relayed)) for relayed in by_node.values()]
@@ -291,7 +297,13 @@ class Replay:
 
     def _has_read(self, event):
         rows = self.rows.get(event["shard"])
-        return rows is not None and has_sketch(rows, event["sketch"])
+        if rows is None:
+            return False
+        for mode, subset in event["subsets"].items():
+            flags = _flags(subset)
+            rest = rows[mode][~flags].sum(axis=0, dtype=np.float64)
+            rows = rows | {mode: np.vstack([rows[mode][flags], rest])}
+        return has_sketch(rows, event["sketch"])
 
     def _check_mass(self, rule, step, *, may_estimate):
         """A block whose counts were added again, or taken out, would change the center's total.
@@ -308,6 +320,19 @@ class Replay:
 
     def _require(self, holds, rule, detail):
         self._findings.require(holds, rule, f"{self._name}: {detail}")
+
+
+def _flags(subset):
+    size, bits = subset
+    return np.unpackbits(np.frombuffer(bits, np.uint8), bitorder="little")[:size] == 1
+
+
+def _at_every_row(rows, share, subset):
+    if subset is None:
+        return Proposal(rows, share)
+    whole = np.zeros((subset[0], rows.shape[1]), rows.dtype)
+    whole[_flags(subset)] = rows
+    return Proposal(whole, share)
 
 
 def _part_name(event):

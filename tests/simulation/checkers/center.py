@@ -3,6 +3,7 @@
 import itertools
 from dataclasses import dataclass
 
+from elastic_cp.model.training.touched_rows import thinned_modes
 from tests.simulation import counting
 from tests.simulation.checkers.tensors import OF_FILES
 from tests.simulation.checkers.tensors import as_labels as as_labels
@@ -38,6 +39,8 @@ class CenterChecker:
         self._complain = complain
         self.tensors = {}
         """By their seeds, those of the jobs that fit a dataset."""
+        self._touched = {}
+        """By the job's seed and grid, the block and the mode: the marks at which its exchanges count."""
 
     def tensor_of(self, problem):
         return self.tensors.get(problem.settings.seed, OF_FILES)
@@ -53,6 +56,13 @@ class CenterChecker:
         ]
         if sorted(zip(*columns, values.tolist(), strict=True)) != wanted:
             self._complain(f"loading: block {index} does not hold exactly the entries of its layers")
+        for mode in thinned_modes(problem):
+            self._touched[problem.settings.seed, problem.grid, index, mode] = set(columns[mode])
+
+    def reads_rest(self, problem, block, mode, rows):
+        """With its rest, a block's rows of an unsplit mode have the sum of all marks."""
+        if problem.grid[mode] == 1 and rows[:, 0].sum() != sum(self.tensor_of(problem).marks[mode].values()):
+            self._complain(f"P2: the rest that block {block} read is not the sum of the other rows")
 
     def exchanging(self, problem, block, factors, shared_only):
         """Judges a worker's read, and returns the increments of its next exchange by mode."""
@@ -91,10 +101,15 @@ class CenterChecker:
         """Each block's last exchange, on which all the pieces of (mode, layer, rows) must agree."""
         layers, private, last = _layers(problem.grid), _private_mode(problem), {}
         for mode, layer, rows in sorted(pieces, key=lambda piece: piece[0] == private):
-            for row in {tuple(row) for row in rows[:, 1:].tolist()}:
+            is_thinned = mode in thinned_modes(problem)
+            for mark, *row in {(mark * is_thinned, *row) for mark, *row in rows.tolist()}:
                 for block, serial in enumerate(row):
                     exchange = self._exchanges.get(serial)
                     touches = block < len(layers) and layers[block][mode] == layer
+                    if touches and is_thinned:  # Before its first period, a block is in no row.
+                        touches = mark in self._touched.get(
+                            (problem.settings.seed, problem.grid, block, mode), [mark]
+                        )
                     owners = (None, (problem.settings.seed, block)) if touches else (None,)
                     if exchange is None or exchange.owner not in owners:
                         self._complain(f"P2: in {what}, an exchange of block {block} is not counted once")

@@ -26,7 +26,8 @@ from elastic_cp.client.results.summary import Summary
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.model.prediction.smoothed_model import is_sparse, smoothed_odds
+from elastic_cp.model.prediction.smoothed_model import smoothed_odds
+from elastic_cp.model.problem import is_sparse
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.factor_files import LABEL, mode_folder
 from elastic_cp.tensor.sums.tables import Sums

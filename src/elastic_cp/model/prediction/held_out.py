@@ -21,8 +21,7 @@ from elastic_cp.model.prediction import general, holdout_split, poisson
 from elastic_cp.model.prediction.afresh import fit_of, fitted
 from elastic_cp.model.prediction.estimate import Estimate, mean_of
 from elastic_cp.model.prediction.interval import OTHER_OPTIMUM, HeldOut
-from elastic_cp.model.prediction.smoothed_model import is_sparse
-from elastic_cp.model.problem import Problem
+from elastic_cp.model.problem import Problem, is_sparse
 from elastic_cp.model.training.slice_rows import selected
 
 MOST_AFRESH = {"dense": (40, 50_000), "poisson": (40, 2_000_000), "other": (100, 500_000)}

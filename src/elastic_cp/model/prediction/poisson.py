@@ -8,8 +8,8 @@ import numpy as np
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.prediction.estimate import Estimate, chosen_noise, scatter
 from elastic_cp.model.prediction.holdout_split import Fit, Held, without
-from elastic_cp.model.prediction.smoothed_model import blended, is_sparse, smoothed_mix
-from elastic_cp.model.problem import Problem
+from elastic_cp.model.prediction.smoothed_model import blended, smoothed_mix
+from elastic_cp.model.problem import Problem, is_sparse
 from elastic_cp.model.solvers.exposure import shares_of_columns
 from elastic_cp.model.training.masked_samples import shared_lifts
 from elastic_cp.model.training.poisson import TINY

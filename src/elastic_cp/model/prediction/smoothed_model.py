@@ -4,9 +4,6 @@ A slice's row is drawn toward the tensor's own mix of components, and the model 
 margins. Both amounts are fixed: journal/predictive-fit.md says why.
 """
 
-import math
-from collections.abc import Sequence
-
 import numpy as np
 
 from elastic_cp.model.block import Array
@@ -14,12 +11,6 @@ from elastic_cp.model.block import Array
 PRIOR_ENTRIES = 0.25
 """The weight of the tensor's mix in a slice's row, in mean nonzeros."""
 MARGINS_SHARE = 0.03
-SPARSE = 0.05
-
-
-def is_sparse(entries: int, shape: Sequence[int]) -> bool:
-    """Whether a cell that is missing is much the same as a zero."""
-    return entries < SPARSE * math.prod(shape)
 
 
 def counted(weights: Array, ones: int | None) -> Array:

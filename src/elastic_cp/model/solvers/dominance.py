@@ -167,8 +167,8 @@ def is_noise(block: Block, margins: Sequence[Array], total: float, mode: int, la
             return False
         has_repeats |= bool((x[labels[at]] > 1).any())
         excess += ((x - 1) * ratios - 2 * x)[labels[at]].sum()
-    chance = DEVIATIONS * math.sqrt(2 * math.prod(block.sizes) * labels.mean())
-    return has_repeats and bool(-chance - sum(block.sizes) < excess < chance)
+    chance = DEVIATIONS * math.sqrt(2 * math.prod(sizes := list(map(len, margins))) * labels.mean())
+    return has_repeats and bool(-chance - sum(sizes) < excess < chance)
 
 
 def null_deviances(block: Block, margins: Sequence[Array], total: float, mode: int | None = None) -> Array:

@@ -82,7 +82,7 @@ def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Seq
     if problem.is_private(mode) and (mode == problem.slice_mode or not by_counts):
         return proposals[0].rows
     if by_counts:
-        return _merge_counts(problem, rule, mode, center, combine(problem, rule, proposals)[0].rows)
+        return _merge_counts(problem, rule, mode, center, _sum_of_counts(proposals))
     if loss_of(problem).nonnegative:
         return merge_rule.merge_by_entry(center, proposals, rule.rate)
     return merge_rule.merge_by_curvature(center, proposals, rule.rate)
@@ -94,10 +94,22 @@ def combine(problem: Problem, rule: Rule, proposals: Sequence[Proposal]) -> list
         return list(proposals)
     if not (loss := loss_of(problem)).by_counts:
         return merge_rule.combined(proposals, loss.nonnegative)
-    rows = proposals[0].rows + proposals[1].rows
-    for proposal in proposals[2:]:
-        rows += proposal.rows
-    return [Proposal(rows)]
+    return [Proposal(_sum_of_counts(proposals))]
+
+
+def _sum_of_counts(proposals: Sequence[Proposal]) -> Array:
+    """For every row. It is the proposal's own array if there is only one, and that is whole."""
+    first, *others = proposals
+    if first.subset:
+        rows, others = np.zeros((first.subset.size, first.rows.shape[1]), np.float32), list(proposals)
+    else:
+        rows = np.array(first.rows) if others else first.rows
+    for proposal in others:
+        if proposal.subset:
+            proposal.subset.add_to(rows, proposal.rows)
+        else:
+            rows += proposal.rows
+    return rows
 
 
 def _merge_counts(problem: Problem, rule: Rule, mode: int, center: Array, added: Array) -> Array:

@@ -7,6 +7,8 @@ Hinton, "A view of the EM algorithm that justifies incremental, sparse, and othe
 
 Under a mask, a block's counts include those that the model expects of what was not observed. So they still
 add up, on any grid, and the center is at full exposure. A private row is fitted to its observed share itself.
+
+A block may hold only the rows that it touches, and a rest (`touched_rows.py`). It has no counts at a rest.
 """
 
 import functools
@@ -42,6 +44,7 @@ from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
 from elastic_cp.model.training.pass_estimates import WORTH, Anchor, has_a_fair_sample, sampled_part
 from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes, misses_light_counts
+from elastic_cp.model.training.touched_rows import by_row, has_rest, own_shares
 
 INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
@@ -103,6 +106,7 @@ class PoissonReplica:
         self._private = problem.has_private_slices
         self._shared_modes = [mode for mode in range(len(block.sizes)) if mode != block.slice_mode]
         self._shared_rows = sum(block.sizes[mode] for mode in self._shared_modes)
+        self._thinned = [mode for mode in self._shared_modes if has_rest(block, margins, mode)]
         self._unit = problem.totals.total / problem.totals.nnz
         self._kernel = kernel_for(block, self._settings.rank, self._unit, threads=problem.threads)
         self._total = float(
@@ -156,6 +160,8 @@ class PoissonReplica:
         first_slice = self._first_of_the_last(self._sampled_part if anchor else plan.share)
         entries = int(starts[-1] - starts[first_slice])
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
+        if self._thinned:
+            batches = 1
         if self._problem.threads > 1:
             batches = 1  # Such a block has few nonzeros a row, and no other blocks to save exchanges with.
         if self._problem.fixed:
@@ -204,7 +210,7 @@ class PoissonReplica:
                 progress_estimate=progress_estimate,
             )
 
-        moved = _distance(self._started, _sampled(center.shared), center.own_sums)
+        moved = _distance(self._started, self._sampled(center.shared), center.own_sums)
         ways = [None if self._private and n == mode else extrapolate_positive for n in range(len(factors))]
         carries = budget.planned >= entries and not is_late
         ahead = self.momentum.ahead_of(factors, plan.momentum * carries, ways, plan.onward * carries)
@@ -231,7 +237,7 @@ class PoissonReplica:
         else:
             counts, looseness, weight = self._run_period(plan, budget, start, own, observed[1:], completed)
         self._unobserved = self._complete_replicated(start, own)
-        self._started = _sampled(start.shared)
+        self._started = self._sampled(start.shared)
         if budget.done >= len(self._block.values) > 0:
             self._passed_from = self._started
         weight *= SHARE_WEIGHT if plan.share < 1 else 1
@@ -248,7 +254,7 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             progress_estimate=progress_estimate,
             mass=mass,
-            spread=_distance(self._started, _sampled(counts), center.own_sums) + self._noise,
+            spread=_distance(self._started, self._sampled(counts), center.own_sums) + self._noise,
             moved=moved,
         )
 
@@ -280,6 +286,14 @@ class PoissonReplica:
         # Any mode's counts have the sums of private rows.
         counts = min(self._held.values(), key=len) if self._private and self._held else own
         return Start(own, shared, list(map(self._sums, shared)), self._sums(counts))
+
+    def _sampled(self, shared: list[Array]) -> list[Array]:
+        """Some labels' rows of each shared mode."""
+        labelled = (
+            rows[:-1] if mode in self._thinned else rows
+            for mode, rows in zip(self._shared_modes, shared, strict=True)
+        )
+        return [_normalised(rows[:: max(1, len(rows) // 2048)]) for rows in labelled]
 
     def _sums(self, rows: Array) -> Array:
         return column_sums(rows, self._problem.threads)
@@ -393,8 +407,8 @@ class PoissonReplica:
 
     @functools.cached_property
     def _rough_nulls(self) -> Array:
-        total = self._problem.totals.total
-        return poisson_null_losses(self._block, self._margins, self._groups.slices, total, self._unit)
+        total, margins = self._problem.totals.total, by_row(self._block, self._margins)
+        return poisson_null_losses(self._block, margins, self._groups.slices, total, self._unit)
 
     @functools.cached_property
     def _is_ill_conditioned(self) -> bool:
@@ -429,7 +443,7 @@ class PoissonReplica:
         sizes, total = self._groups.activity(self._unit), full_total(self._problem, self._block)
         if not self._is_below_float32:
             return self._groups.raised(self._rough_nulls, sizes)
-        margins = full_margins(self._block, self._margins)
+        margins = full_margins(self._block, by_row(self._block, self._margins))
         rows = margins[self._block.slice_mode][: self._groups.slices, None] / self._unit
         shares = [(margins[mode][:, None] / total).astype(np.float32) for mode in self._shared_modes]
         return self._groups.raised_exactly(self._by_newton(rows, shares, 0)[1], sizes)
@@ -484,7 +498,7 @@ class PoissonReplica:
         if final and self._scores_in_the_refit():
             *shared, last = center.shared
             shared.append(last if is_whole else last / exposure)
-            is_near = _distance(self._passed_from, _sampled(center.shared), center.own_sums) < NEAR
+            is_near = _distance(self._passed_from, self._sampled(center.shared), center.own_sums) < NEAR
             likelihood = self._kernel.scored(run, shared, self._problem.epsilon, narrows=drops and is_near)
             if budget.done == entries:
                 self._scored = center.with_own(own, self._block.slice_mode), likelihood
@@ -563,7 +577,8 @@ class PoissonReplica:
         if method == "elastic":
             if self._problem.blocks == 1:
                 # Its counts become the center, so they show no noise. The running average has a half's.
-                self._noise = _distance(_sampled(ending.averages), _sampled(ending.counts), start.own_sums)
+                halves, whole = self._sampled(ending.averages), self._sampled(ending.counts)
+                self._noise = _distance(halves, whole, start.own_sums)
             return proposing(ending.counts, ending.weight / (1 + pull))
 
         # Averaging and the tied rule propose the replica itself, in which its start has not yet faded.
@@ -577,6 +592,11 @@ class PoissonReplica:
         ]
         self._tied = [_normalised(rows) for rows in counts]
         return counts, ending.weight / (plan.pull + TINY), min(1.0, plan.pull * self._problem.blocks)
+
+    def _on_touched_rows(self, mode: int, expected: Term) -> Term:
+        """The block's counts as the center expects them, once they are known to be where its entries are."""
+        rows = expected[0] * own_shares(self._block, self._margins, mode)[:, None]
+        return rows, expected[1] * self._sums(expected[0]) / (self._sums(rows) + TINY)
 
     def _scale_of(self, counts: list[Array]) -> float:
         """What makes them add up to the block's total."""
@@ -602,6 +622,8 @@ class PoissonReplica:
         for each, (new, old, part) in parts.items():
             if not (plan.anew or self._tied):
                 old = self._held[each], 1.0
+            elif part < 1 and each in self._thinned:
+                old = self._on_touched_rows(each, old)
             held = self._held[each] = self._mixed((new[0], new[1] * part), (old[0], old[1] * (1 - part)))
             proposals[each] = Proposal(held if plan.anew else self._mixed((held, 1.0), (old[0], -old[1])))
         smallest = proposals[min(self._shared_modes, key=self._block.sizes.__getitem__)]
@@ -618,10 +640,6 @@ def _are_one(rows: Array, other: Array) -> bool:
 
 def _normalised(rows: Array) -> Array:
     return mixed((rows, 1 / (column_sums(rows) + 1e-30)))
-
-
-def _sampled(factors: list[Array]) -> list[Array]:
-    return [_normalised(rows[:: max(1, len(rows) // 2048)]) for rows in factors]
 
 
 def _distance(first: list[Array], second: list[Array], mass: Array) -> float:

@@ -48,6 +48,8 @@ class AsOf(msgspec.Struct, frozen=True, array_like=True):
     lineage: int = 0
     has_shared: bool = True
     """Not if it is a copy of another worker's private rows."""
+    whole_shards: tuple[int, ...] | None = None
+    """The shards of which it has every row, if it holds only some rows of the block's others."""
 
     @property
     def exchange(self) -> Exchange:

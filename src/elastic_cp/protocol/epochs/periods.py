@@ -9,6 +9,7 @@ from typing import NamedTuple
 from elastic_cp.model.block import Array
 from elastic_cp.model.control.tally import Tallier, Tally
 from elastic_cp.model.exchange import Counts, Plan, Proposal, Report
+from elastic_cp.model.subsets import Subsets
 from elastic_cp.model.training.replica import Replica
 from elastic_cp.protocol.core.tasks import Scope, Signal
 from elastic_cp.protocol.epochs.messages import Exchange
@@ -40,6 +41,8 @@ class Period:
     counts: Counts
     """The block's part of the center as of that exchange."""
     worker: Worker | None = None
+    subsets: Subsets = field(default_factory=dict)
+    """The rows that the counts are of."""
 
     def stop(self) -> None:
         if self.worker:

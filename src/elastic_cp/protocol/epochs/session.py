@@ -15,6 +15,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.paged import is_lost, paged, part, rows_a_page
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.subsets import Subsets
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
@@ -64,9 +65,13 @@ class KeptRows:
     spans: list[list[Span]]
     factors: list[Array]
     momentum: Momentum
+    subsets: Subsets = field(default_factory=dict)
+    """The rows that the factors and the momentum have."""
+    whole: dict[int, dict[int, Array]] = field(default_factory=dict)
+    """By shard and mode: every row of a few shards, of which the factors have only some."""
 
     def of_shard(self, shard: int) -> dict[int, Array]:
-        return {
+        return self.whole.get(shard) or {
             mode: part(self.factors[mode], each.start, each.stop)
             for mode, spans in enumerate(self.spans)
             for each in spans
@@ -121,8 +126,8 @@ class Session:
         for index, period in self.periods.by_block.items():
             if not self._can_go_on(index, period):
                 period.stop()
-        self.first_counts = {index: period.counts for index, period in self.periods.by_block.items()}
-        """By block, as of the epoch's start."""
+        self.first_counts = {at: (each.counts, each.subsets) for at, each in self.periods.by_block.items()}
+        """By block, as of the epoch's start, with the rows that they are of."""
 
     def _can_go_on(self, index: int, period: Period) -> bool:
         """A period that was hurried has dropped its work, unless it was a brief one."""

@@ -166,7 +166,7 @@ class Fit:
         versions = Versions(view, layout, steps, earned, self._assignment)
         self.training = Training(controller, steps, versions)
         steps.should_pause = functools.partial(pacing.is_assignment_due, controller)
-        handing_over = asyncio.ensure_future(inheritance.hand_over(view, layout, start))
+        handing_over = asyncio.ensure_future(inheritance.hand_over(view, layout, start, self._blocks_back))
         late = self._late_blocks(start, handing_over)
         stepping = every([handing_over, steps.run(versions.wants_pin, versions.take, late), asyncio.Future()])
         await first(versions.run(), stepping, pacing.beside_training(steps.paused, self._assignment))

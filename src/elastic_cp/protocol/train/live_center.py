@@ -1,7 +1,7 @@
 """Where a new epoch finds a center that is newer than the latest version: in the memory of its workers.
 
 Each worker keeps the rows that it last read, which are all as of one step, with the coordinator's snapshot of
-that step.
+that step. Where a block holds only the rows that it touches, each shard is also kept whole by a few workers.
 
 Rules:
 - Every shared shard comes from one step of one epoch, and that step descends from the latest version.
@@ -253,6 +253,7 @@ def _sources(view: View, shards: list[int], alike: list[Holder]) -> dict[int, Ho
     for shard in shards:
         blocks = by_block if alike[0].position.ranges else view.writer.record.layout.sharding.blocks_of(shard)
         able = [by_block[block] for block in blocks if block in by_block]
+        able = [each for each in able if (own := each.position.whole_shards) is None or shard in own]
         if not able:
             return None
         owner = view.owners[shard]

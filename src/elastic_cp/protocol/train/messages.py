@@ -13,6 +13,7 @@ from elastic_cp.model.paging.paged import part
 from elastic_cp.model.prediction.held_out import HoldingOut
 from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.subsets import Subsets
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
@@ -182,6 +183,8 @@ class Work(Request[None], frozen=True):
     """Whether `step` has let it in after the epoch's start."""
     inherits: bool = False
     """Whether the center and the controller have an earlier worker's counts and progress estimate."""
+    keeps: tuple[int, ...] = ()
+    """Shards that it reads whole, whichever rows the block touches, so that a later epoch can resume."""
 
 
 class BackUp(Request[None], frozen=True):
@@ -357,6 +360,8 @@ class Read(Request[dict[int, np.ndarray]], frozen=True):
     shard: int
     block: int
     sequence: int
+    subsets: Subsets = msgspec.field(default_factory=dict)
+    """The rows that are wanted, each subset with its rest."""
 
 
 class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
@@ -364,6 +369,7 @@ class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
 
     prompt = True
     stage: Stage
+    subsets: Subsets = msgspec.field(default_factory=dict)
 
 
 class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
@@ -371,6 +377,7 @@ class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
     shard: int
     step: int
     run: Run | None = None
+    subsets: Subsets = msgspec.field(default_factory=dict)
 
 
 class RelayFirst(Request[dict[int, np.ndarray]], frozen=True):

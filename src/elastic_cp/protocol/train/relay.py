@@ -4,12 +4,14 @@ Rules:
 - A staged part has no effect and never changes, as at an owner.
 - The node above collects the sum of a step's terms (`terms.py`), which is made once however often it is asked
   for. Parts that the step does not name stay staged.
-- The blocks of one sum share one reading of the owner's rows, as of that step.
+- The blocks of one sum share one reading of the owner's rows, as of that step. It has every row.
 """
 
 import asyncio
 from collections.abc import Hashable, Mapping
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.core.timeline import span
@@ -59,7 +61,7 @@ class Relay:
 
     async def read_shared(self, request: m.RelayFirst | m.RelayPinned) -> Rows:
         """The first to ask for the first or the pinned rows asks for all."""
-        inner = request.read
+        inner = replace(request.read, subsets={})
         kind, number = type(inner), inner.step if isinstance(inner, m.ReadPinned) else 0
         if kind not in self._readings or self._readings[kind].number < number:
             rows = self._ask(request.onward[0], m.relayed(inner, request.onward[1:]))

@@ -9,6 +9,8 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.touched_rows import thinned_modes
 from elastic_cp.protocol.core import placement, tree
 from elastic_cp.protocol.core.mesh import Mesh
 from elastic_cp.protocol.core.ports import Member
@@ -17,6 +19,8 @@ from elastic_cp.protocol.train.messages import Head, Relays
 
 LEAST_SUMMED_BYTES = 250_000
 """Of the shared rows. Fewer cross a link within a zone sooner than they take another hop."""
+BLOCKS_FOR_A_THIRD_KEEPER = 16
+"""With fewer, it would add over a sixteenth of the shared rows to what each worker reads."""
 
 
 class Routes:
@@ -38,6 +42,24 @@ class Routes:
                         self.of_block[block][shard] = relay, *self.of_block[block].get(shard, ())
                         level.setdefault(relay, []).append(block)
                 self.of_shard[shard] += (level,)
+
+
+def kept_shards(view: View, problem: Problem) -> list[tuple[int, ...]]:
+    """By block, the shards that its worker reads whole. Each has two or three such keepers, on as many
+    machines if there are any. The first is beside the owner, where that costs nothing.
+    """
+    assert view.sharding is not None
+    kept: list[tuple[int, ...]] = [()] * len(view.blocks)
+    modes, wanted = set(thinned_modes(problem)), 2 + (len(kept) >= BLOCKS_FOR_A_THIRD_KEEPER)
+    for shard, owner in enumerate(view.owners if modes else ()):
+        if modes.isdisjoint(view.sharding.modes_of(shard)):
+            continue
+        free, machines = {view.blocks[block]: block for block in view.sharding.blocks_of(shard)}, set[str]()
+        for _ in range(min(wanted, len(free))):
+            node = min(free, key=lambda n: (n.id != owner.id, n.machine in machines, len(kept[free[n]])))
+            machines.add(node.machine)
+            kept[free.pop(node)] += (shard,)
+    return kept
 
 
 def heads(view: View) -> list[tuple[Head, ...]]:

@@ -14,6 +14,7 @@ from elastic_cp.model.exchange import Rule
 from elastic_cp.model.paging.paged import Appender, is_paged, paged
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.sparse_rows import SparseRows
+from elastic_cp.model.subsets import Subsets, taken
 from elastic_cp.model.training.fixed_rows import held_rows
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Epoch, Refused, Request
@@ -141,14 +142,18 @@ class Serving:
 
     async def read(self, request: m.Read) -> Rows:
         holder = self._owner(request.shard) or self._relays[request.shard]
-        return await holder.read(request.block, request.sequence)
+        return await self._taken(await holder.read(request.block, request.sequence), request.subsets)
 
     async def relay_read(self, request: m.RelayFirst | m.RelayPinned) -> Rows:
-        return await self._relays[request.read.shard].read_shared(request)
+        rows = await self._relays[request.read.shard].read_shared(request)
+        return await self._taken(rows, request.read.subsets)
 
     async def read_pinned(self, request: m.ReadPinned) -> Rows:
         rows = (await self._state().owners[request.shard].pinned(request.step)).rows
-        return request.run.of(rows) if request.run else rows
+        return request.run.of(rows) if request.run else await self._taken(rows, request.subsets)
+
+    async def _taken(self, rows: Rows, subsets: Subsets) -> Rows:
+        return await self._session.soon(lambda: taken(rows, subsets), sum(rows[n].nbytes for n in subsets))
 
     async def apply(self, request: m.Apply) -> None:
         async def apply_to(shard: int, owner: Owner) -> None:

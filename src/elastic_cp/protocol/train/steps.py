@@ -33,7 +33,7 @@ from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.live_center import Start
-from elastic_cp.protocol.train.routes import Routes, heads
+from elastic_cp.protocol.train.routes import Routes, heads, kept_shards
 
 _Calls: TypeAlias = list[tuple[Member, m.Apply | m.Hurry | m.BackUp]]
 
@@ -109,6 +109,7 @@ class Steps:
         self._homes = [place.get(node.address) for node in view.blocks]
         self._owners = [view.owners_of([block]) for block in range(count)]
         self._routes, self._heads = Routes(view), heads(view)
+        self._kept = kept_shards(view, layout.problem)
         self._refitted: set[int] = set()
         """The blocks whose workers have ended."""
         self._has_pinned_the_end = False
@@ -165,6 +166,7 @@ class Steps:
                     goes_on=bool(self._start.late) and not is_late,
                     is_late=is_late,
                     inherits=is_late and has_counts and not latest.has_ended,
+                    keeps=self._kept[block],
                 ),
             )
             for block in blocks

@@ -7,12 +7,13 @@ Rules:
 """
 
 import asyncio
+import functools
 from collections.abc import Callable
 from typing import cast
 
 import numpy as np
 
-from elastic_cp.model.block import Array, run_of_slices
+from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Proposal, Report, Score
 from elastic_cp.model.paging.paged import flushed, is_paged
@@ -21,6 +22,7 @@ from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.momentum import Momentum
 from elastic_cp.model.training.replica import CountingReplica, Replica
+from elastic_cp.model.training.touched_rows import thinned
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.tasks import Scope, both
 from elastic_cp.protocol.core.timeline import span
@@ -28,7 +30,8 @@ from elastic_cp.protocol.epochs.messages import Exchange
 from elastic_cp.protocol.epochs.periods import Outcome, Period, Worker
 from elastic_cp.protocol.epochs.session import KeptRows, Session, Span
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.link import Link
+from elastic_cp.protocol.train.layers import subsets_of
+from elastic_cp.protocol.train.link import Link, Reading
 from elastic_cp.protocol.train.owner import Rows, in_memory
 from elastic_cp.protocol.train.predictive_scores import stopped_after
 
@@ -49,7 +52,7 @@ class Working:
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block
-        link = self._links[block] = Link(session, request)
+        link = self._links[block] = Link(session, request, await subsets_of(session, request.problem, block))
         self._started.notify()
         if request.goes_on:
             earlier = session.periods.by_block[block].worker
@@ -57,14 +60,14 @@ class Working:
             worker, self._adopted[block] = earlier, earlier.replica
             self._workers[block] = worker, link.sequence + 1
             worker.is_hurried |= (block, link.sequence + 1) in self._hurried
-            factors = await link.first_rows()
+            first = await link.first_rows()
         else:
             with session.periods.giving_way(request.is_late):
-                worker, factors = await self._new_worker(link)
+                worker, first = await self._new_worker(link)
         if request.refit and worker.refitting:
             mode = request.problem.slice_mode
-            factors[mode] = (await worker.scope.outcome(worker.refitting))[mode]
-        await link.start_from(factors, worker.replica.momentum)
+            first.factors[mode] = (await worker.scope.outcome(worker.refitting))[mode]
+        await link.start_from(first, worker.replica.momentum)
         worker.refitting = None
         while (plan := worker.plan) and worker.training:
             proposals, report, tally = await worker.scope.outcome(worker.training)
@@ -74,13 +77,13 @@ class Working:
             plan, factors = await link.exchange(proposals, report, tally=tally, prompt=prompt)
             self._begin_period(link, worker, plan, factors)
 
-    async def _new_worker(self, link: Link) -> tuple[Worker, list[Array]]:
+    async def _new_worker(self, link: Link) -> tuple[Worker, Reading]:
         """With its first period begun, and the rows that it has read."""
         session, work, mode = self._session, link.work, link.work.problem.slice_mode
         inherited = session.periods.by_block.get(work.block)
         if inherited:
             inherited.stop()
-        replica, factors = await both(self._replica(work.problem, work.block), link.first_rows())
+        replica, (factors, whole) = await both(self._replica(work.problem, work.block), link.first_rows())
         is_in_memory = not is_paged(session.blocks[work.block].block.indices)
         if is_paged(factors[mode]) and is_in_memory:
             factors[mode] = await session.threads.compute(lambda: np.asarray(factors[mode]))
@@ -93,7 +96,7 @@ class Working:
         if work.refit:
             worker.refitting = scope.spawn(self._refit(work, replica, factors, lambda: scope.closed))
         self._begin_period(link, worker, work.plan, factors)
-        return worker, list(factors)
+        return worker, Reading(list(factors), whole)
 
     def _begin_period(self, link: Link, worker: Worker, plan: Plan | None, factors: list[Array]) -> None:
         block, periods = link.work.block, self._session.periods.by_block
@@ -109,7 +112,9 @@ class Working:
             periods.pop(block, None)
         else:
             counts = cast(CountingReplica, worker.replica).counts
-            periods[block] = Period(Exchange(link.work.lineage, link.sequence), counts, worker)
+            periods[block] = Period(
+                Exchange(link.work.lineage, link.sequence), counts, worker, link.layers.subsets
+            )
 
     async def _train(
         self,
@@ -182,7 +187,11 @@ class Working:
         self, work: m.Work, replica: Replica, factors: list[Array], stopped: Callable[[], bool]
     ) -> list[Array]:
         session, mode = self._session, work.problem.slice_mode
-        held, numerics = session.blocks[work.block], session.numerics
+        numerics, is_whole = (
+            session.numerics,
+            sum(run.stop - run.start for run in work.refit) == len(factors[mode]),
+        )
+        entries = None if is_whole else await self._entries(work.problem, work.block)
 
         def refitted(replica: Replica, factors: list[Array]) -> Array:
             return numerics.refit_private(work.problem, replica, factors, stopped)
@@ -191,12 +200,12 @@ class Working:
             return list((dict(enumerate(by_mode)) | run.of(by_mode)).values())
 
         def refit() -> Array:
-            if sum(run.stop - run.start for run in work.refit) == len(factors[mode]):
+            if entries is None:
                 return flushed(refitted(replica, factors))
             rows = np.array(factors[mode])
             for run in work.refit:
-                block = run_of_slices(held.block, run.start, run.stop)
-                own = numerics.make_replica(work.problem, work.block, block, only(run, held.margins))
+                block = run_of_slices(entries[0], run.start, run.stop)
+                own = numerics.make_replica(work.problem, work.block, block, only(run, entries[1]))
                 rows[run.start : run.stop] = refitted(own, only(run, factors))
             return rows
 
@@ -206,23 +215,31 @@ class Working:
     async def cross_validate(self, request: m.CrossValidate) -> HeldOut:
         await self._scored.until(lambda: self._to_validate.get(request.block, (None,))[0] == request.step)
         session, link = self._session, self._links[request.block]
-        held, (_, factors) = session.blocks[request.block], self._to_validate.pop(request.block)
+        _, factors = self._to_validate.pop(request.block)
         stopped = stopped_after(session, request.time_left_s)
+        block, margins = await self._entries(problem := link.work.problem, request.block)
         return await session.threads.compute(
-            lambda: session.numerics.held_out(
-                link.work.problem, held.block, held.margins, factors, request.whole, stopped
-            )
+            lambda: session.numerics.held_out(problem, block, margins, factors, request.whole, stopped)
         )
+
+    async def _entries(self, problem: Problem, index: int) -> tuple[Block, list[Array]]:
+        """The block and its margins, numbered by the rows that it holds."""
+        session = self._session
+        subsets, held = await subsets_of(session, problem, index), session.blocks[index]
+        if not subsets:
+            return held.block, held.margins
+        renumber = functools.partial(thinned, held.block, held.margins, subsets)
+        return await session.scope.once(("thinned", index), lambda: session.threads.compute(renumber))
 
     async def _replica(self, problem: Problem, index: int) -> Replica:
         session = self._session
 
         async def make() -> Replica:
             await session.make_room_for(problem)
-            held = session.blocks[index]
             with span("make the replica", block=index):
+                block, margins = await self._entries(problem, index)
                 return await session.threads.compute(
-                    lambda: session.numerics.make_replica(problem, index, held.block, held.margins)
+                    lambda: session.numerics.make_replica(problem, index, block, margins)
                 )
 
         return self._adopted.get(index) or await session.scope.once(("replica", index), make)
