@@ -64,6 +64,7 @@ from elastic_cp.protocol.train import messages as train
 from elastic_cp.protocol.train.announcements import Announcing
 from elastic_cp.protocol.train.owner import Rows
 from elastic_cp.protocol.train.predictive_scores import gather_and_fit
+from elastic_cp.protocol.train.previews import PackShards
 from elastic_cp.protocol.train.shard_server import ReadToSave, Serving
 from elastic_cp.protocol.train.whole_scores import ScoreWhole, score_whole
 from elastic_cp.protocol.train.worker import Working
@@ -102,7 +103,7 @@ class Roles:
         ) -> Shuffler:
             return of_keys if request.of_keys else shuffler
 
-        labeller, cells = Labeller(session, shuffler, drafts), cell_counts.CellTables(session, parts, drafts)
+        labeller = Labeller(session, shuffler, drafts)
         serving, working, keeping = Serving(session), Working(session), Keeping(session)
         searching, rewriting = Searching(session, searches), Rewriting(session, parts, drafts)
         self._repeatable: dict[type, Handler] = {
@@ -121,8 +122,6 @@ class Roles:
             load.GetSuperseded: of_keys.get_superseded,
             load.ReadStamps: lambda request: notes.read_stamps(reader, request.paths),
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
-            cell_counts.SumCells: cells.sum,
-            cell_counts.DropCells: cells.drop,
             load.Offers: labeller.take_offers,
             load.GetDictionaries: labeller.get_dictionaries,
             GetShareDone: functools.partial(share_done, session),
@@ -169,8 +168,7 @@ class Roles:
                 ("block", "attempt"),
             ),
             PassOn: (functools.partial(pass_on, session), ("checksum",)),
-            cell_counts.CountCells: (cells.count, ()),
-            cell_counts.OpenCells: (cells.open, ("block",)),
+            cell_counts.OpenCells: (functools.partial(cell_counts.open_cells, session, drafts), ("block",)),
             OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
@@ -215,6 +213,7 @@ class Roles:
             train.BackUp: (working.back_up, ("block",)),
             train.Work: (working.work, ("block",)),
             train.SaveShards: (serving.save, ("step", "attempt")),
+            PackShards: (serving.pack, ("step",)),
             train.WeighShards: (serving.weigh, ("step",)),
             train.ScoreBlock: (working.score, ("step", "block")),
             train.CrossValidate: (working.cross_validate, ("step", "block")),
@@ -308,6 +307,7 @@ class Node:
             SumRows: self._reader.sum_rows,
             SearchKeys: self._reader.search_keys,
             **query_handlers(host, self._peers, self._reader, self._parts),
+            **cell_counts.CellTables(host, self._peers, self._parts).handlers(),
             listing.HashInput: self._reader.hash_input,
             load.HashFiles: self._reader.hash_files,
             reassigning.ListRanges: lambda request: range_transfer.list_ranges(
