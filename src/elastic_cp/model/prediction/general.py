@@ -26,11 +26,10 @@ from elastic_cp.model.prediction.holdout_split import (
 from elastic_cp.model.prediction.smoothed_model import (
     MARGINS_SHARE,
     counted,
-    is_sparse,
     smoothed_mix,
     smoothed_odds,
 )
-from elastic_cp.model.problem import Problem
+from elastic_cp.model.problem import Problem, is_sparse
 from elastic_cp.model.scoring.zeros import TENSOR_SAMPLE, ZERO, AllCells
 from elastic_cp.model.solvers import ill_conditioning
 from elastic_cp.model.training.general import GeneralReplica
