@@ -13,6 +13,7 @@ from elastic_cp.model.paging.paged import part
 from elastic_cp.model.prediction.held_out import HoldingOut
 from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.subsets import Subsets
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
@@ -182,6 +183,8 @@ class Work(Request[None], frozen=True):
     """Whether `step` has let it in after the epoch's start."""
     inherits: bool = False
     """Whether the center and the controller have an earlier worker's counts and progress estimate."""
+    keeps: tuple[int, ...] = ()
+    """Shards that it reads whole, whichever rows the block touches, so that a later epoch can resume."""
 
 
 class BackUp(Request[None], frozen=True):
@@ -227,19 +230,24 @@ class SavedShards(msgspec.Struct, frozen=True):
     norms: dict[int, np.ndarray]
     """By mode: the sums and the sums of squares of their rows' columns."""
 
+    @classmethod
+    def joined(cls, terms: Sequence["SavedShards"]) -> "SavedShards":
+        total = cls({}, {})
+        for term in terms:
+            total.stored.update(term.stored)
+            total.norms.update({mode: total.norms.get(mode, 0) + each for mode, each in term.norms.items()})
+        return total
+
 
 class SaveShards(Request[SavedShards], frozen=True):
     epoch: Epoch
     step: int
     folder: str
     attempt: int
+    is_previewed: bool = False
 
     def add(self, replies: Sequence[SavedShards]) -> SavedShards:
-        total = SavedShards({}, {})
-        for term in replies:
-            total.stored.update(term.stored)
-            total.norms.update({mode: total.norms.get(mode, 0) + each for mode, each in term.norms.items()})
-        return total
+        return SavedShards.joined(replies)
 
 
 class WeighShards(Request[int], frozen=True):
@@ -357,6 +365,8 @@ class Read(Request[dict[int, np.ndarray]], frozen=True):
     shard: int
     block: int
     sequence: int
+    subsets: Subsets = msgspec.field(default_factory=dict)
+    """The rows that are wanted, each subset with its rest."""
 
 
 class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
@@ -364,6 +374,7 @@ class StageAndRead(Request[dict[int, np.ndarray]], frozen=True):
 
     prompt = True
     stage: Stage
+    subsets: Subsets = msgspec.field(default_factory=dict)
 
 
 class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
@@ -371,6 +382,7 @@ class ReadPinned(Request[dict[int, np.ndarray]], frozen=True):
     shard: int
     step: int
     run: Run | None = None
+    subsets: Subsets = msgspec.field(default_factory=dict)
 
 
 class RelayFirst(Request[dict[int, np.ndarray]], frozen=True):

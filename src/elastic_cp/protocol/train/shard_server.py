@@ -14,6 +14,7 @@ from elastic_cp.model.exchange import Rule
 from elastic_cp.model.paging.paged import Appender, is_paged, paged
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.sparse_rows import SparseRows
+from elastic_cp.model.subsets import Subsets, taken
 from elastic_cp.model.training.fixed_rows import held_rows
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Epoch, Refused, Request
@@ -32,6 +33,7 @@ from elastic_cp.protocol.train.owner import (
     in_memory,
     size_of,
 )
+from elastic_cp.protocol.train.previews import PackShards
 from elastic_cp.protocol.train.relay import Relay
 from elastic_cp.protocol.train.terms import Terms
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows, is_respelled
@@ -141,14 +143,18 @@ class Serving:
 
     async def read(self, request: m.Read) -> Rows:
         holder = self._owner(request.shard) or self._relays[request.shard]
-        return await holder.read(request.block, request.sequence)
+        return await self._taken(await holder.read(request.block, request.sequence), request.subsets)
 
     async def relay_read(self, request: m.RelayFirst | m.RelayPinned) -> Rows:
-        return await self._relays[request.read.shard].read_shared(request)
+        rows = await self._relays[request.read.shard].read_shared(request)
+        return await self._taken(rows, request.read.subsets)
 
     async def read_pinned(self, request: m.ReadPinned) -> Rows:
         rows = (await self._state().owners[request.shard].pinned(request.step)).rows
-        return request.run.of(rows) if request.run else rows
+        return request.run.of(rows) if request.run else await self._taken(rows, request.subsets)
+
+    async def _taken(self, rows: Rows, subsets: Subsets) -> Rows:
+        return await self._session.soon(lambda: taken(rows, subsets), sum(rows[n].nbytes for n in subsets))
 
     async def apply(self, request: m.Apply) -> None:
         async def apply_to(shard: int, owner: Owner) -> None:
@@ -172,21 +178,37 @@ class Serving:
                 self._stepped.notify()
 
     async def save(self, request: m.SaveShards) -> m.SavedShards:
+        session, opened = self._session, self._session.opened
+
         async def save_one(index: int) -> m.SavedShards:
             async with self._turn(index):
-                stored = await self._pinned(index, request.step)
-                storing = self._session.scope.spawn(self._session.save(f"{request.folder}/{index}", stored))
-                norms = await self._session.threads.compute(stored.norms)
-                return m.SavedShards({index: await storing}, norms)
+                data, norms = await self._packed(index, request.step, keep=request.is_previewed)
+                name, holders = f"{request.folder}/{index}", opened.replica_holders
+                saving = session.store.save_bytes(name, data, holders, opened.copies, session.scope)
+                return m.SavedShards({index: await session.scope.run(saving)}, norms)
 
         return request.add(await every(map(save_one, self._stored_shards())))
 
+    async def pack(self, request: PackShards) -> m.SavedShards:
+        async def pack_one(index: int) -> m.SavedShards:
+            data, norms = await self._packed(index, request.step, keep=True)
+            name, session = f"{request.folder}/{index}", self._session
+            stored = await session.store.keep_bytes_in_memory(name, data, session.scope)
+            return m.SavedShards({index: stored}, norms)
+
+        return request.add(await every(map(pack_one, self._stored_shards())))
+
     async def weigh(self, request: m.WeighShards) -> int:
-        threads, total = self._session.threads, 0
-        for index in self._stored_shards():
-            stored = await self._pinned(index, request.step)
-            total += len(await threads.compute(functools.partial(stored_format.pack, stored)))
-        return total
+        return sum([len((await self._packed(index, request.step))[0]) for index in self._stored_shards()])
+
+    async def _packed(self, index: int, step: int, *, keep: bool = False) -> tuple[Array, Rows]:
+        """A stored shard's file and its norms. With `keep` they are made once, and last with the epoch."""
+
+        async def pack() -> tuple[Array, Rows]:
+            stored = await self._pinned(index, step)
+            return await self._session.threads.compute(lambda: (stored_format.pack(stored), stored.norms()))
+
+        return await (self._session.scope.once(("packed", index, step), pack) if keep else pack())
 
     async def read_to_save(self, request: ReadToSave) -> StoredShard:
         return await self._stored(Shard(await self.read_pinned(request.read), {}))
