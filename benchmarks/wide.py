@@ -24,13 +24,14 @@ SHOWN = ("converged", "fit", "exchanges", "seconds", "load_s", "search_s", "trai
 
 @contextlib.contextmanager
 def watching_memory(running: Running) -> Iterator[list[tuple[float, list[float]]]]:
-    """Times, each with every node's resident megabytes."""
+    """Times, each with every node's resident megabytes, without the libraries that they share."""
     nodes = [psutil.Process(node.pid) for node in running.cluster.nodes()]
     samples, done = [], threading.Event()
 
     def watch() -> None:
         while not done.wait(0.05):
-            samples.append((time.monotonic(), [node.memory_info().rss / 1e6 for node in nodes]))
+            sizes = [node.memory_info() for node in nodes]
+            samples.append((time.monotonic(), [(own.rss - own.shared) / 1e6 for own in sizes]))
 
     watcher = threading.Thread(target=watch)
     watcher.start()

@@ -42,7 +42,9 @@ def draw(shape: list[int], power: float, seed: int, part: int, rows: int) -> dic
     rng = np.random.default_rng([seed, part])
     patterns = rng.choice(PATTERNS, rows, p=strengths / strengths.sum())
     powers = [FIRST_POWER, *[power] * (len(shape) - 1)]
-    return {f"mode{n}": labels(patterns, *each, rng) for n, each in enumerate(zip(shape, powers, strict=True))}
+    return {
+        f"mode{n}": labels(patterns, *each, rng) for n, each in enumerate(zip(shape, powers, strict=True))
+    }
 
 
 def write(folder: Path, shape: list[int], power: float, seed: int, part: int, rows: int) -> None:

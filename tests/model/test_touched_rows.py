@@ -1,5 +1,7 @@
 """A block that holds only the rows that it touches fits as one that holds them all."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.subsets import Subset, moved
 from elastic_cp.model.training import touched_rows
+from elastic_cp.model.training.momentum import GROWTH, extrapolate_positive
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import events
 
@@ -96,3 +99,31 @@ def test_a_damped_first_proposal_has_no_counts_at_the_rest(entries, start, monke
     for proposal in proposals[1:]:
         assert not proposal.rows[-1].any()
         assert np.allclose(proposal.rows.sum(axis=0), report.mass, rtol=1e-4)
+
+
+def test_a_worker_has_five_copies_of_its_rows():
+    """With those that the protocol keeps: the center, and the counts as of the last exchange."""
+    shape, random = (500, 60_000, 60_000), np.random.default_rng(0)
+    cells = np.unique(random.integers(shape, size=(80_000, 3)), axis=0)
+    job = Job(Partitioned(cells, np.ones(len(cells)), shape, (2, 1, 1)), Settings(rank=32), searchers=0)
+    replica, copy_bytes = job.replicas[0], 4 * 32 * sum(own.count for own in job.subsets[0].values())
+    tracemalloc.start()
+    try:
+        for turn in range(4):
+            kept = replica.counts, job.read(0)
+            replica.train(Plan(anew=not turn, turn=turn, momentum=0.9, onward=0.8), kept[1], lambda: False)
+        assert 4 < tracemalloc.get_traced_memory()[1] / copy_bytes < 5.3
+    finally:
+        tracemalloc.stop()
+
+
+@pytest.mark.parametrize(("part", "onward"), [(0.9, 0.0), (1.5, 0.85), (0.0, 0.4)])
+def test_the_momentum_is_a_product_of_powers(part, onward):
+    random = np.random.default_rng(0)
+    rows = np.exp(random.normal(-10, 8, (999, 7))).astype(np.float32) * (random.random((999, 7)) < 0.9)
+    ratios = np.exp(random.normal(0, 1, (2, 999, 7)) * random.choice([0, 1e-5, 1, 5], (2, 999, 7)))
+    before, started = (rows * ratios).astype(np.float32) * (random.random((2, 999, 7)) < 0.9)
+    growths = [np.clip(rows / (each.astype(np.float64) + 1e-30), *GROWTH) for each in (before, started)]
+    wanted = rows * growths[0] ** part * growths[1] ** onward
+    assert np.allclose(extrapolate_positive(rows, before, part, started, onward), wanted, rtol=2e-6, atol=0)
+    assert np.array_equal(extrapolate_positive(rows + 1, rows + 1, part, rows + 1, onward), rows + 1)

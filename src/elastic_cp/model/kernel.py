@@ -26,6 +26,7 @@ _LONG_RUN = 8
 """Entries. The end of a run is a branch that cannot be predicted, so short runs cost more than they save."""
 _ENTRIES_A_MASKED_CELL = 4
 """Annealing looks at the mask again after so many, which cost several times as much as the look."""
+_OF_SHARED_ROWS = ("rows", "counts", "spilled", "average", "proposal", "prior", "rows_observed")
 _MOST_JOINT_ROWS = 4096
 _PLACES_BEYOND = 1024
 """As in poisson.h."""
@@ -292,12 +293,20 @@ class Kernel:
             )
         state.tables = self._arrays["tables"].ctypes.data
 
-    def set_shared(self, shared: Sequence[Array]) -> None:
+    def release(self) -> None:
+        """Lets go of the arrays of shared rows, between periods. Views of them stay valid."""
+        for name in self._arrays.keys() & _OF_SHARED_ROWS:
+            setattr(self._state, name, None)
+            del self._arrays[name]
+        self._state.in_batch = self._state.unspilled = 0
+
+    def set_shared(self, shared: Sequence[Array], sums: Sequence[Array] = ()) -> None:
         """Makes them the replica, which is all that `refit` and `progress_estimate` need.
 
-        Their scales do not matter.
+        Their scales do not matter. `sums` are those of their columns, if they are known.
         """
-        scales = [math.sqrt(len(rows)) / (column_sums(rows, self._state.threads) + 1e-30) for rows in shared]
+        sums = sums or [column_sums(rows, self._state.threads) for rows in shared]
+        scales = [math.sqrt(len(rows)) / (own + 1e-30) for rows, own in zip(shared, sums, strict=True)]
         self._put("rows", zip(shared, scales, strict=True), ROW_FLOOR)
 
     def expose_slices(self, observed: Array | None) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from elastic_cp import libraries
 from elastic_cp.model.block import Array
 
 GROWTH = (1 / 4, 64)
@@ -34,7 +35,7 @@ class Momentum:
         self, center: Sequence[Array], part: float, ways: Sequence[Extrapolation | None], onward: float = 0.0
     ) -> list[Array]:
         """Where a period starts: beyond the center by `part` of its latest move, and by `onward` of the step
-        from the latest start. A mode without a way starts at the center.
+        from the latest start, which only positive rows take. A mode without a way starts at the center.
         """
         before, ahead = self._before, list(center)
         may_repeat, self._may_repeat = self._may_repeat, False
@@ -42,10 +43,11 @@ class Momentum:
         if may_repeat and all(np.array_equal(center[mode], before[mode]) for mode in moving):
             return [self._started[mode] if mode in moving else rows for mode, rows in enumerate(center)]
         for mode in moving:
-            if part and (way := ways[mode]):
-                ahead[mode] = way(center[mode], before[mode], part)
             if onward:
-                ahead[mode] = ahead[mode] * _growth(center[mode], self._started[mode], onward)
+                started = self._started[mode]
+                ahead[mode] = extrapolate_positive(center[mode], before[mode], part, started, onward)
+            elif part and (way := ways[mode]):
+                ahead[mode] = way(center[mode], before[mode], part)
         self.stride = 1 + onward + part * self.stride if before else 1.0
         self._before, self._started = _kept(center, ways), _kept(ahead, ways)
         return ahead
@@ -55,13 +57,12 @@ def _kept(factors: Sequence[Array], ways: Sequence[Extrapolation | None]) -> lis
     return [rows if way else rows[:0].copy() for rows, way in zip(factors, ways, strict=True)]
 
 
-def _growth(rows: Array, before: Array, part: float) -> Array:
-    growth = before + np.float32(1e-30)
-    np.clip(np.divide(rows, growth, out=growth), *GROWTH, out=growth)
-    growth **= np.float32(part)
-    return growth
-
-
-def extrapolate_positive(rows: Array, before: Array, part: float) -> Array:
+def extrapolate_positive(
+    rows: Array, before: Array, part: float, started: Array | None = None, onward: float = 0.0
+) -> Array:
     """By the entries' ratios, since a multiplicative step cannot bring back a zero."""
-    return np.asarray(rows * _growth(rows, before, part))
+    given = [np.asarray(each, np.float32) for each in (rows, before, before if started is None else started)]
+    assert given[0].shape == given[1].shape == given[2].shape
+    ahead, terms = np.empty(rows.shape, np.float32), np.array([part, onward, *GROWTH], np.float32)
+    libraries.call(libraries.load("model", "momentum"), "momentum_carry", ahead, *given, ahead.size, terms)
+    return ahead

@@ -44,7 +44,7 @@ from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
 from elastic_cp.model.training.pass_estimates import WORTH, Anchor, has_a_fair_sample, sampled_part
 from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes, misses_light_counts
-from elastic_cp.model.training.touched_rows import by_row, has_rest, own_shares
+from elastic_cp.model.training.touched_rows import LEAST_FLOATS, by_row, has_rest, own_shares
 
 INNER = Inner(30, 0.02, floor=0.1)
 REFIT_INNER = Inner(30, 0.003, floor=0.01)
@@ -213,10 +213,11 @@ class PoissonReplica:
         moved = _distance(self._started, self._sampled(center.shared), center.own_sums)
         ways = [None if self._private and n == mode else extrapolate_positive for n in range(len(factors))]
         carries = budget.planned >= entries and not is_late
+        self._make_room()
         ahead = self.momentum.ahead_of(factors, plan.momentum * carries, ways, plan.onward * carries)
         if plan.share < 1:
             self._kernel.seek(first_slice)
-        start = self._start(ahead)
+        start = self._start(ahead, center.own_sums if self._private else None)
         self._kernel.set_coarse(self._bears_rounding())
         self._solve_ill_conditioned(start, own, budget)
         anchors = plan.anchor and self._total > 0 and not self._is_below_float32
@@ -241,6 +242,8 @@ class PoissonReplica:
         if budget.done >= len(self._block.values) > 0:
             self._passed_from = self._started
         weight *= SHARE_WEIGHT if plan.share < 1 else 1
+        spread = _distance(self._started, self._sampled(counts), center.own_sums) + self._noise
+        self._make_room()
         proposals, mass = self._propose(plan, start, counts, own, weight)
         if plan.share < 1 or anchor:
             proposals[mode], self._unproposed = None, own
@@ -254,9 +257,14 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             progress_estimate=progress_estimate,
             mass=mass,
-            spread=_distance(self._started, self._sampled(counts), center.own_sums) + self._noise,
+            spread=spread,
             moved=moved,
         )
+
+    def _make_room(self) -> None:
+        """So a period has five copies of its rows: the center, its start, the held counts and two more."""
+        if self._shared_rows * self._settings.rank >= LEAST_FLOATS:
+            self._kernel.release()
 
     def _bears_rounding(self) -> bool:
         """With few slices, a single one's loss would show the rounding as progress."""
@@ -278,14 +286,16 @@ class PoissonReplica:
                 left -= kernel.advance(min(left, self._chunk(int(starts[-1]))))
 
         self._load_slices(start, own, INNER)
-        kernel.set_shared(start.shared)
+        kernel.set_shared(start.shared, start.sums)
         return [each.copy() for each in kernel.count(run)]
 
-    def _start(self, factors: list[Array]) -> Start:
+    def _start(self, factors: list[Array], own_sums: Array | None = None) -> Start:
         own, shared = factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
         # Any mode's counts have the sums of private rows.
         counts = min(self._held.values(), key=len) if self._private and self._held else own
-        return Start(own, shared, list(map(self._sums, shared)), self._sums(counts))
+        return Start(
+            own, shared, list(map(self._sums, shared)), self._sums(counts) if own_sums is None else own_sums
+        )
 
     def _sampled(self, shared: list[Array]) -> list[Array]:
         """Some labels' rows of each shared mode."""
@@ -382,7 +392,7 @@ class PoissonReplica:
         if not self._is_ill_conditioned:
             # Private rows were fitted to other shared rows, which would hide the center's progress.
             self._load_slices(center, own if self._private else None, REFIT_INNER)
-            self._kernel.set_shared(center.shared)
+            self._kernel.set_shared(center.shared, center.sums)
             self._kernel.expose_slices_to(center.shared)
             if not self._private:
                 self._kernel.set_inner(Inner(0), self._own_ridge)
@@ -503,7 +513,7 @@ class PoissonReplica:
             if budget.done == entries:
                 self._scored = center.with_own(own, self._block.slice_mode), likelihood
         else:
-            self._kernel.set_shared(center.shared)
+            self._kernel.set_shared(center.shared, center.sums)
             run()
         if not is_whole:
             own /= exposure
@@ -556,7 +566,7 @@ class PoissonReplica:
             )
 
         if method in ("elastic", "sync") and budget.planned <= budget.batch:
-            kernel.set_shared(first)
+            kernel.set_shared(first, start.sums)
             return proposing(kernel.count(run), 0.0)
         if self._tied:
             first = [
@@ -605,27 +615,31 @@ class PoissonReplica:
     def _propose(
         self, plan: Plan, start: Start, counts: list[Array], own: Array, weight: float
     ) -> tuple[list[Proposal | None], Array]:
-        """Moves the block's part of the center `weight` of the way to the counts."""
+        """Moves the block's part of the center `weight` of the way to the counts, which it uses up."""
         mode = self._block.slice_mode
         proposals: list[Proposal | None] = [None] * (len(counts) + 1)
         scale = 1.0 if self._tied or self._block.mask else self._scale_of(counts)
-        parts: dict[int, tuple[Term, Term, float]] = {
-            each: ((new, scale), (rows, scales), weight)
-            for each, new, rows, scales in zip(
-                self._shared_modes, counts, start.shared, start.scales, strict=True
-            )
+        is_change, earlier = not (plan.anew or self._tied), self.counts
+
+        def hold(each: int, new: Term, expected: Term, part: float) -> Term:
+            """Returns what the block's new part takes the place of."""
+            old = (earlier[each], 1.0) if is_change else expected
+            if part < 1 and each in self._thinned and not is_change:
+                old = self._on_touched_rows(each, old)
+            self._held[each] = self._mixed((new[0], new[1] * part), (old[0], old[1] * (1 - part)))
+            return old
+
+        replaced = {
+            each: hold(each, (counts.pop(0), scale), (rows, scales), weight)
+            for each, rows, scales in zip(self._shared_modes, start.shared, start.scales, strict=True)
         }
         if self._private:
             proposals[mode] = Proposal(own)
         else:
-            parts[mode] = (own, 1.0), (start.own, start.exposure), 1.0
-        for each, (new, old, part) in parts.items():
-            if not (plan.anew or self._tied):
-                old = self._held[each], 1.0
-            elif part < 1 and each in self._thinned:
-                old = self._on_touched_rows(each, old)
-            held = self._held[each] = self._mixed((new[0], new[1] * part), (old[0], old[1] * (1 - part)))
-            proposals[each] = Proposal(held if plan.anew else self._mixed((held, 1.0), (old[0], -old[1])))
+            replaced[mode] = hold(mode, (own, 1.0), (start.own, start.exposure), 1.0)
+        for each, (rows, scales) in replaced.items():
+            held = self._held[each]
+            proposals[each] = Proposal(held if plan.anew else self._mixed((held, 1.0), (rows, -scales)))
         smallest = proposals[min(self._shared_modes, key=self._block.sizes.__getitem__)]
         assert smallest is not None
         return proposals, self._sums(smallest.rows)

@@ -81,7 +81,9 @@ class Relay:
     async def _parts(self, exchanges: Mapping[int, int]) -> list[Part]:
         named = exchanges.items()
         await self._arrived.until(lambda: all(self._staged_sequence(b) == sequence for b, sequence in named))
-        return [self._staged[block][1] for block in exchanges]
+        parts = [self._staged[block][1] for block in exchanges]
+        self._staged |= {block: (sequence, {}) for block, sequence in named}  # They are added up only once.
+        return parts
 
     async def _add_up(self, request: m.Collect, proposals: Proposals) -> Proposals:
         combine = self._session.numerics.combine

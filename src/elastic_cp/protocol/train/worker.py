@@ -69,13 +69,17 @@ class Working:
             first.factors[mode] = (await worker.scope.outcome(worker.refitting))[mode]
         await link.start_from(first, worker.replica.momentum)
         worker.refitting = None
-        while (plan := worker.plan) and worker.training:
-            proposals, report, tally = await worker.scope.outcome(worker.training)
-            if report.entries and report.seconds and not plan.refit:
-                session.paces = [*session.paces[-2:], report.entries / report.seconds]
-            prompt = plan.barrier or plan.prompt
-            plan, factors = await link.exchange(proposals, report, tally=tally, prompt=prompt)
-            self._begin_period(link, worker, plan, factors)
+        del first
+        while worker.plan and worker.training:
+            await self._exchange(link, worker, worker.plan, await worker.scope.outcome(worker.training))
+
+    async def _exchange(self, link: Link, worker: Worker, plan: Plan, outcome: Outcome) -> None:
+        """And begins the next period, beside which the proposals are no longer kept."""
+        session, (proposals, report, tally) = self._session, outcome
+        if report.entries and report.seconds and not plan.refit:
+            session.paces = [*session.paces[-2:], report.entries / report.seconds]
+        prompt = plan.barrier or plan.prompt
+        self._begin_period(link, worker, *await link.exchange(proposals, report, tally=tally, prompt=prompt))
 
     async def _new_worker(self, link: Link) -> tuple[Worker, Reading]:
         """With its first period begun, and the rows that it has read."""
