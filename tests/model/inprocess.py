@@ -18,6 +18,7 @@ from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.scoring.baseline import baseline
 from elastic_cp.model.search import samples, tournament
+from elastic_cp.model.search.held_rows import HeldRows
 from elastic_cp.model.search.searcher import make_searcher
 from elastic_cp.model.training.center import initial_rows, merge
 from elastic_cp.model.training.replica import make_replica
@@ -115,11 +116,12 @@ def search(tensor, problem, earlier=None, searchers=4, run_all=map):
         [totals_of(block.values) for block in tensor.blocks], not tensor.ranges, problem
     )
     common = sample(tensor, problem, alike, samples.validation_cuts(problem, alike))
+    held = HeldRows(problem, [tensor.margins[mode][order] for mode, order in zip(modes, orders, strict=True)])
+    orders = [order[places] for order, places in zip(orders, held.places, strict=True)]
 
     def make(index):
         own = sample(tensor, problem, alike, samples.training_cuts(problem, alike, index % problem.blocks))
-        margins = [tensor.margins[mode][order] for mode, order in zip(modes, orders, strict=True)]
-        return make_searcher(problem, own, common, margins)
+        return held.searcher(make_searcher, own, common)
 
     def run(searcher, trial):
         return searcher.run(trial, given if trial.parent is None else kept[trial.parent], lambda: False)
@@ -132,17 +134,14 @@ def search(tensor, problem, earlier=None, searchers=4, run_all=map):
         trials = tournament.choose_trials(problem, standings, searchers)
         scores, models = zip(*run_all(run, everyone, trials), strict=True)
         control = run(everyone[0], tournament.Trial(0, None, 0.0))[0] if given and not kept else None
-        standings, winners = tournament.judge(
-            problem.settings.rank,
-            standings,
-            dict(enumerate(zip(trials, scores, strict=True))),
-            control,
-            entries=problem.totals.nnz,
-        )
+        outcomes = dict(enumerate(zip(trials, scores, strict=True)))
+        standings, winners = tournament.judge(tournament.budget_of(problem), standings, outcomes, control)
         kept = [kept[each.earlier] if each.searcher is None else models[each.searcher] for each in winners]
     if not kept:
         return earlier, standings
-    found = [rows[np.argsort(order)] for rows, order in zip(kept[0], orders, strict=True)]
+    found = [np.full((tensor.shape[mode], problem.settings.rank), np.nan, np.float32) for mode in modes]
+    for whole, rows, order in zip(found, kept[0], orders, strict=True):
+        whole[order] = rows
     return [*found[: tensor.slice_mode], None, *found[tensor.slice_mode :]], standings
 
 

@@ -4,6 +4,7 @@ import numpy as np
 
 from elastic_cp.model.block import Block
 from elastic_cp.model.search import row_groups
+from elastic_cp.model.solvers.cells import Cells
 from elastic_cp.tensor.layout import needs
 
 
@@ -14,7 +15,7 @@ def test_grouping_a_long_mode_takes_no_more_than_the_estimate_counts():
     margins = [np.ones(labels)]
     tracemalloc.start()
     try:
-        row_groups.Grouping(sample, margins, random)
+        row_groups.alike_rows_tied(sample, margins, random)
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
@@ -27,21 +28,22 @@ def short_slices(slices):
     return Block((slices, 1000, 1000, 1000), 0, starts, indices, values), [np.ones(1000)] * 3
 
 
-def test_grouping_many_short_slices_takes_no_more_than_the_estimate_counts(monkeypatch):
-    monkeypatch.setattr(row_groups, "SLICES_AT_ONCE", 10_000, raising=False)
+def test_grouping_many_short_slices_takes_no_more_than_the_estimate_counts():
     sample, margins = short_slices(200_000)
     tracemalloc.start()
     try:
-        row_groups.Grouping(sample, margins, np.random.default_rng(0))
+        row_groups.alike_rows_tied(sample, margins, np.random.default_rng(0))
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
     assert peak <= needs.SEARCH_WORK[0] * len(sample.values)
 
 
-def test_runs_of_slices_give_the_same_directions(monkeypatch):
-    sample, _ = short_slices(5000)
-    whole = row_groups._embedded(sample, 0, 1000, np.random.default_rng(0))
-    monkeypatch.setattr(row_groups, "SLICES_AT_ONCE", 700)
-    in_runs = row_groups._embedded(sample, 0, 1000, np.random.default_rng(0))
-    np.testing.assert_allclose(in_runs @ in_runs.T, whole @ whole.T, atol=1e-3)
+def test_the_walk_through_the_slices_is_the_product_with_their_counts_and_its_transpose():
+    sample, random = short_slices(500)[0], np.random.default_rng(0)
+    counts, rows = np.zeros((500, 1000)), random.random((1000, 16), np.float32)
+    sample.indices[1::3] = sample.indices[::3]
+    np.add.at(counts, (np.arange(500).repeat(3), sample.indices[:, 1]), 1)
+    cells, weights = Cells.of_one_mode(sample, 1)
+    assert len(weights) == np.count_nonzero(counts)
+    np.testing.assert_allclose(cells.through_slices(weights, rows), counts.T @ counts @ rows, rtol=1e-5)

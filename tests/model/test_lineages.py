@@ -3,7 +3,7 @@ import pytest
 
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.likeness import paired
-from elastic_cp.model.search.tournament import Kept, Standings, Trial, choose_trials, judge
+from elastic_cp.model.search.tournament import Kept, Standings, Trial, budget_of, choose_trials, judge
 
 TOTALS = Totals(9, 9.0, 9.0, 9.0, 1.0)
 
@@ -29,13 +29,15 @@ def test_every_lineage_goes_on_in_the_way_that_has_suited_the_best():
 
 
 @pytest.mark.parametrize(
-    ("rank", "searchers", "generations"), [(32, 5, 4), (6, 5, 8), (32, 32, 3), (6, 32, 3)]
+    ("rank", "searchers", "generations"),
+    [(32, 5, 4), (6, 5, 4), (64, 5, 2), (32, 8, 3), (32, 32, 2), (6, 32, 2)],
 )
-def test_few_searchers_go_on_for_longer_at_a_low_rank_and_many_do_not(rank, searchers, generations):
+def test_few_searchers_go_on_for_longer_than_many(rank, searchers, generations):
+    problem = Problem(settings=Settings(rank=rank), shape=(9, 9), grid=(1, 1), slice_mode=0, totals=TOTALS)
     standings = Standings()
     while not standings.done:
         trials = {
             each: (Trial(each, None, 0.2), 100.0 * standings.trials + each) for each in range(searchers)
         }
-        standings, _ = judge(rank, standings, trials, None)
+        standings, _ = judge(budget_of(problem), standings, trials, None)
     assert standings.generations == generations

@@ -116,11 +116,18 @@ def test_merging_joins_the_halves_of_each_pattern_whatever_their_weights(seed):
         np.testing.assert_allclose(merged, rows * mass, rtol=1e-4, atol=1e-6)
 
 
+def problem_of(rank, entries=9, shape=(9, 9)):
+    totals, grid = Totals(entries, 9.0, 9.0, 9.0, 1.0), (1,) * len(shape)
+    return Problem(settings=Settings(rank=rank), shape=shape, grid=grid, slice_mode=0, totals=totals)
+
+
 def judged(scores, standings=None, earlier=None, parent=None):
     trials = {
         searcher: (tournament.Trial(next(SEEDS), parent, 0.2), score) for searcher, score in enumerate(scores)
     }
-    return tournament.judge(8, standings or tournament.Standings(), trials, earlier)
+    return tournament.judge(
+        tournament.budget_of(problem_of(8)), standings or tournament.Standings(), trials, earlier
+    )
 
 
 def test_trials_that_agree_end_a_search_at_once_and_others_do_not():
@@ -160,19 +167,18 @@ def test_an_earlier_result_stands_unless_it_is_clearly_beaten(score, kept):
 
 @pytest.mark.parametrize("searchers", [1, 2, 3, 4, 8])
 def test_any_number_of_searchers_follows_four_lineages_at_heats_of_both_sides(searchers):
-    totals, standings, trials = Totals(9, 9.0, 9.0, 9.0, 1.0), tournament.Standings(), []
-    problem = Problem(settings=Settings(rank=32), shape=(9, 9), grid=(1, 1), slice_mode=0, totals=totals)
+    problem, standings, trials = problem_of(32), tournament.Standings(), []
     while not standings.done:
         trials += (chosen := tournament.choose_trials(problem, standings, searchers))
         scored = {place: (trial, 1 / trial.heat) for place, trial in enumerate(chosen)}
-        standings, _ = tournament.judge(32, standings, scored, None)
+        standings, _ = tournament.judge(tournament.budget_of(problem), standings, scored, None)
     assert len({kept.lineage for kept in standings.kept}) == 4
     assert {trial.parent for trial in trials} == {None, 0, 1, 2, 3}
     assert standings.kept[0].heat < 0.05 < 0.3 < max(trial.heat for trial in trials)
 
 
 @pytest.mark.parametrize(
-    ("searchers", "entries", "generations"), [(2, 10**7, 10), (2, 10**8, 20), (32, 10**8, 3)]
+    ("searchers", "entries", "generations"), [(2, 10**7, 10), (2, 10**8, 20), (32, 10**8, 2)]
 )
 def test_few_searchers_go_on_for_longer_on_a_large_tensor_and_many_do_not(searchers, entries, generations):
     standings = tournament.Standings()
@@ -180,7 +186,9 @@ def test_few_searchers_go_on_for_longer_on_a_large_tensor_and_many_do_not(search
         scored = {
             n: (tournament.Trial(n, None, 0.2), 1.1 ** (standings.trials + n)) for n in range(searchers)
         }
-        standings, _ = tournament.judge(32, standings, scored, None, entries=entries)
+        standings, _ = tournament.judge(
+            tournament.budget_of(problem_of(32, entries)), standings, scored, None
+        )
     assert standings.generations == generations
 
 

@@ -11,7 +11,7 @@ from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import samples
 from elastic_cp.model.search.searcher import make_searcher
-from elastic_cp.model.search.tournament import Standings, Trial, judge
+from elastic_cp.model.search.tournament import Budget, Standings, Trial, judge
 from elastic_cp.model.solvers import steps
 from elastic_cp.model.solvers.absent import Sampler
 from elastic_cp.model.solvers.pool import Pool
@@ -79,7 +79,7 @@ def test_an_earlier_result_that_there_was_no_time_to_score_stays(monkeypatch, in
     outcomes = {0: (rival, searcher.run(rival, earlier, bool)[0])}
     pools.clear()
     score, _ = searcher.run(Trial(0, None, 0.0), earlier, lambda: len(pools) >= in_time)
-    assert not judge(2, Standings(), outcomes, score)[1]
+    assert not judge(Budget(3, 20), Standings(), outcomes, score)[1]
 
 
 def test_a_log_links_pass_does_not_work_through_every_label_for_each_pool(monkeypatch):

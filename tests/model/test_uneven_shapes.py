@@ -90,7 +90,7 @@ def test_rows_that_the_same_slices_use_are_tied_and_their_counts_are_kept():
     tensor, _ = planted(one_each(8000, [1] * 10, 64), [areas / 100, *patterns((24,), 10, 1.0)])
     order = tensor.rows[1][0]
     margins = [tensor.margins[mode][tensor.rows[mode][0]] for mode in (1, 2)]
-    rows = row_groups.Grouping(tensor.blocks[0], margins, np.random.default_rng(0))
+    rows = row_groups.alike_rows_tied(tensor.blocks[0], margins, np.random.default_rng(0))
     assert rows.sample.sizes[1] == len(rows.margins[0]) <= row_groups.GROUPS and rows.sample.sizes[2] == 24
     assert rows.sample.starts[-1] == len(rows.sample.values) < len(tensor.blocks[0].values)
     counts = [(areas[order] * margins[0][:, None]).astype(np.float32), margins[1][:, None]]

@@ -87,7 +87,9 @@ def _searched(problem: Problem, searcher: Searcher, stopped: Callable[[], bool])
     trial = tournament.Trial(problem.settings.seed % 2**32, None, tournament.HEAT[0])
     while True:
         score, rows = searcher.run(trial, None if trial.parent is None else kept[trial.parent], stopped)
-        standings, winners = tournament.judge(problem.settings.rank, standings, {0: (trial, score)}, None)
+        standings, winners = tournament.judge(
+            tournament.budget_of(problem), standings, {0: (trial, score)}, None
+        )
         kept = [rows if each.earlier is None else kept[each.earlier] for each in winners]
         if standings.done or standings.trials >= most or stopped():
             return kept[0] if kept else rows

@@ -20,9 +20,9 @@ from elastic_cp.model.search.agglomeration import COMPARED_ROWS, merged_down
 from elastic_cp.model.search.als_trial import AlternatingSearcher
 from elastic_cp.model.search.gaps import GapFillingKernel
 from elastic_cp.model.search.newcomers import with_own_component
-from elastic_cp.model.search.row_groups import Grouping
+from elastic_cp.model.search.row_groups import Grouping, alike_rows_tied, quiet_rows_tied
 from elastic_cp.model.search.samples import SLICES_PER_COMPONENT, Sample, scale_of_trials
-from elastic_cp.model.search.tournament import Trial
+from elastic_cp.model.search.tournament import Trial, is_wide
 from elastic_cp.model.solvers.chunks import slices_holding
 from elastic_cp.model.solvers.dominance import hubs_hide_patterns
 from elastic_cp.model.solvers.ill_conditioning import ILL_CONDITIONED, most_are_ill_conditioned
@@ -30,6 +30,8 @@ from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.slice_rows import margins_of, slice_totals
 
 INNER = Inner(8, 0.05)
+REVISIT = Inner(3, 0.05, floor=0.05)
+"""For a slice that starts from its last visit's row, in a sample that is gone through many times."""
 MEMORY_PER_ROW = 5
 LEAST_MEMORY, MOST_MEMORY = 30_000, 800_000
 """The running average's memory is in nonzeros."""
@@ -42,6 +44,9 @@ PRIOR = 0.8
 ROUNDS = (1, 0.5)
 """Of splitting and merging, as parts of the trial's heat. The hot one finds patterns, and the cool one keeps
 those that the model itself prefers."""
+WIDE_ROUND, SETTLING = 0.5, 4
+"""On all rows of a wide tensor a trial makes only this round. One that began on the busiest first trains for
+so many memories, in which the quiet rows take sides."""
 COOL = 0.15
 """The most heat at which trials are compared, and at which a sample's model is handed on."""
 MOST_SPLITS = 64
@@ -58,7 +63,7 @@ class AnnealingSearcher:
         training, validation = own_sample.weighed(unit=unit), common.weighed(unit=unit)
         margins = [margin / unit for margin in margins]
         self._problem, self._whole = problem, validation.values.sum() > 0.99 * problem.totals.nnz
-        self._common = _Oven(problem, Grouping(validation, margins, None), 1.0)
+        self._common = _Oven(problem, Grouping(validation, margins, {}), 1.0)
         nulls = self._common.null_losses(validation)
         self._null = float(nulls.sum())
         x = validation.values[validation.values > 0].astype(np.float64)
@@ -66,7 +71,7 @@ class AnnealingSearcher:
         best = x if observed is None else x / observed[validation.values > 0]
         self.unexplained = unexplained = float((self._null - x @ (1 - np.log(best))) / (x.sum() + 1e-30))
         self._common.contrast = self.contrast = float(np.clip(unexplained, 1e-9, 1))
-        self._plain = _Oven(problem, Grouping(training, margins, None), self.contrast)
+        self._plain = _Oven(problem, Grouping(training, margins, {}), self.contrast)
         self._scoring_memory = 2 * self._plain.memory
         self._alternating = None
         may_be_ill_conditioned = (
@@ -83,7 +88,7 @@ class AnnealingSearcher:
     def _grouped(self) -> "_Oven":
         plain = self._plain.rows
         random = np.random.default_rng([self._problem.settings.seed, len(plain.sample.values)])
-        return _Oven(self._problem, Grouping(plain.sample, plain.margins, random), self.contrast)
+        return _Oven(self._problem, alike_rows_tied(plain.sample, plain.margins, random), self.contrast)
 
     def run(
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
@@ -94,36 +99,46 @@ class AnnealingSearcher:
         oven = self._grouped if trial.grouped and trial.heat else self._plain
         random, rank = np.random.default_rng(trial.seed), self._problem.settings.rank
         cool, oven.effort = min(trial.heat or COOL, COOL), min(1 + trial.generation, MOST_EFFORT)
-        oven.precision = self.contrast
-        if parent is None:
-            counts = oven.train(oven.random_counts(rank, random), MEMORIES, trial.heat, stopped)
-        else:
+        is_dear = oven is self._plain and is_wide(self._problem)
+        if parent is not None:
             parent = with_own_component(parent, self._plain.shares) if trial.heat else parent
             pairs = zip(parent, self._plain.shares, strict=True)
             counts = oven.rows.summed([np.where(np.isnan(rows), share, rows) for rows, share in pairs])
-        counts, misfits, gain = oven.surveyed(counts)
-        # Where the contrast is mostly noise, rows move as slowly as the patterns are weak.
-        self._common.precision = oven.precision = min(self.contrast, max(math.sqrt(abs(gain)), 0.05))
-        if not trial.heat:
-            # Training adapts them to a change, but its short memory also forgets what they knew.
-            both = counts, oven.train(counts, MEMORIES, cool, stopped)
-            return max((self._score(each, cool) for each in both), key=itemgetter(0))
-        counts = list(map(np.hstack, zip(counts, misfits, strict=True)))
-        for part in ROUNDS:
-            counts = oven.split(counts, rank + min(math.ceil(rank / 2), MOST_SPLITS), random)
-            counts = oven.train(counts, MEMORIES, part * trial.heat, stopped)
-            counts = merged_down(oven.estimated(counts, cool)[0], counts, rank)
-            counts = oven.train(counts, MEMORIES // 2, part * trial.heat, stopped)
-        return self._score(oven.rows.spread(counts), cool)
+        elif is_dear:
+            counts = oven.train(self._of_busiest(trial, random, stopped), SETTLING, trial.heat, stopped)
+        else:
+            counts = oven.started(rank, trial.heat, random, stopped)
+        if trial.heat:
+            heats = [part * trial.heat for part in ((WIDE_ROUND,) if is_dear else ROUNDS)]
+            return self._score(
+                oven.rows.spread(oven.refined(counts, rank, heats, cool, random, stopped)), oven, cool
+            )
+        # Training adapts them to a change, but its short memory also forgets what they knew.
+        counts = oven.surveyed(counts)[0]
+        both = counts, oven.train(counts, MEMORIES, cool, stopped)
+        return max((self._score(each, oven, cool) for each in both), key=itemgetter(0))
 
-    def _score(self, counts: list[Array], heat: float) -> tuple[float, list[Array]]:
+    def _of_busiest(
+        self, trial: Trial, random: np.random.Generator, stopped: Callable[[], bool]
+    ) -> list[Array]:
+        """A whole trial in which the quiet rows are tied. Returns counts for all rows."""
+        plain, rank = self._plain.rows, self._problem.settings.rank
+        oven = _Oven(self._problem, quiet_rows_tied(plain.sample, plain.margins), self.contrast)
+        counts, heats = (
+            oven.started(rank, trial.heat, random, stopped),
+            [part * trial.heat for part in ROUNDS],
+        )
+        return oven.rows.spread(oven.refined(counts, rank, heats, min(trial.heat, COOL), random, stopped))
+
+    def _score(self, counts: list[Array], oven: "_Oven", heat: float) -> tuple[float, list[Array]]:
         """After one step on the common sample, so that what is compared is not the noise of the others."""
         common, sample = self._common, self._common.rows.sample
-        entries = max(1, len(sample.values))
+        entries, common.precision = max(1, len(sample.values)), oven.precision
         kernel = common.kernel(sample, counts, heat, self._scoring_memory)
         kernel.set_steps(batch=entries + 1, memory=1e-9)
         kernel.advance(entries)
         counts = kernel.finish().averages
+        del kernel
         losses = common.kernel(sample, counts, 0.0, entries).progress_estimate(len(sample.starts) - 1)
         rows = common.kernel(sample, counts, 0.0 if self._whole else heat, entries / 4).replica()
         return self._null - float(losses.sum()), [
@@ -175,14 +190,51 @@ class _Oven:
         kernel.start_annealing(counts, 1 - self.contrast * heat * self._softness, smoothing)
         return kernel
 
+    def started(
+        self, rank: int, heat: float, random: np.random.Generator, stopped: Callable[[], bool]
+    ) -> list[Array]:
+        """A trained model from random counts."""
+        self.precision = self.contrast
+        counts = [share * self._noise((len(share), rank), random) for share in self.shares]
+        return self.train(counts, MEMORIES, heat, stopped)
+
+    def refined(
+        self,
+        counts: list[Array],
+        rank: int,
+        heats: list[float],
+        cool: float,
+        random: np.random.Generator,
+        stopped: Callable[[], bool],
+    ) -> list[Array]:
+        """After a round of splitting and merging at each heat. Merges are priced at the `cool` one."""
+        counts = list(map(np.hstack, zip(*self.surveyed(counts), strict=True)))
+        for heat in heats:
+            counts = self.split(counts, rank + min(math.ceil(rank / 2), MOST_SPLITS), random)
+            counts = self.train(counts, MEMORIES, heat, stopped)
+            counts = merged_down(self.estimated(counts, cool)[0], counts, rank)
+            counts = self.train(counts, MEMORIES // 2, heat, stopped)
+        return counts
+
     def train(
         self, counts: list[Array], memories: int, heat: float, stopped: Callable[[], bool]
     ) -> list[Array]:
         kernel = self.kernel(self._sample, counts, heat, self.memory)
         kernel.seek(self._cursor)
-        for _ in range(memories):
+        step, entries = (
+            math.ceil(max(self.memory, min(self.memory / self.contrast, LEAST_MEMORY))),
+            len(self._sample.values),
+        )
+        slices, rank = len(self._sample.starts) - 1, counts[0].shape[1]
+        # The rows of short slices would outweigh the sample.
+        if revisits := memories * step > 2 * entries > slices * rank and not self._sample.mask:
+            own = np.ones((slices, rank), np.float32)
+            kernel.set_slices(own, np.ones(rank), own)
+        for done in range(0, memories * step, step):
+            if revisits and done >= entries:
+                kernel.set_inner(REVISIT._replace(tolerance=REVISIT.tolerance * self.precision), self._ridge)
             if not stopped():
-                kernel.advance(math.ceil(max(self.memory, min(self.memory / self.contrast, LEAST_MEMORY))))
+                kernel.advance(step)
         self._cursor = kernel.cursor
         return kernel.finish().averages
 
@@ -206,14 +258,18 @@ class _Oven:
         some = run_of_slices(self._sample, 0, min(COMPARED_ROWS, enough, len(self._sample.starts) - 1))
         return some, slice_totals(some), self.null_losses(some)
 
-    def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array], float]:
-        """The components at the sizes that the sample gives them, one more from the slices that fit worst,
-        and the gain for each count. No split leads to a small, separate group.
+    def surveyed(self, counts: list[Array]) -> tuple[list[Array], list[Array]]:
+        """The components at the sizes that the sample gives them, and one more from the worst slices.
+
+        No split leads to a small, separate group. It also sets the precision, by the model's gain.
         """
+        self.precision = self.contrast
         some, totals, nulls = self._watched
         own, losses = self.estimated(counts, 0.0)
         gains, mass, misfits = nulls - losses, column_sums(own) + 1e-30, []
         gain = float(gains.sum() / (totals.sum() + 1e-30))
+        # Where the contrast is mostly noise, rows move as slowly as the patterns are weak.
+        self.precision = min(self.contrast, max(math.sqrt(abs(gain)), 0.05))
         shortfalls = (totals * gain - gains) / np.sqrt(totals + 1e-30)
         worst = np.repeat(shortfalls >= np.quantile(shortfalls, 1 - MISFITS), np.diff(some.starts))
         for indices, share in zip(some.indices[worst].T, self.shares, strict=True):
@@ -221,10 +277,7 @@ class _Oven:
             misfits.append((column * (MISFITS * mass.sum() / column.sum())).astype(np.float32))
         mass += 1e-3 * mass.mean()
         sized = [rows * (mass / (column_sums(rows) + 1e-30)).astype(np.float32) for rows in counts]
-        return sized, misfits, gain
-
-    def random_counts(self, rank: int, random: np.random.Generator) -> list[Array]:
-        return [share * self._noise((len(share), rank), random) for share in self.shares]
+        return sized, misfits
 
     def split(self, counts: list[Array], size: int, random: np.random.Generator) -> list[Array]:
         """Cuts each row of some components at random."""

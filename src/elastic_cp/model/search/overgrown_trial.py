@@ -179,8 +179,9 @@ class _Sample:
         block, (cells, x) = self._block, self._by_mode[0]
         keys = block.indices[:, mode - 1]
         slices = np.repeat(np.arange(len(cells.starts) - 1, dtype=np.uint32), np.diff(cells.starts))
-        order = np.argsort(keys, kind="stable")
+        size = other_sizes(block)[mode - 1]
+        order = np.argsort(keys.astype(np.min_scalar_type(size)), kind="stable")  # By radix, up to 16 bits.
         columns = [slices, *(column for n, column in enumerate(cells.indices.T) if n != mode - 1)]
-        counts = np.bincount(keys, minlength=other_sizes(block)[mode - 1])
-        indices = np.column_stack([column[order] for column in columns])
-        return Cells(np.concatenate([[0], np.cumsum(counts)]), indices), x[order]
+        counts = np.bincount(keys, minlength=size)
+        indices = np.column_stack([column.take(order) for column in columns])
+        return Cells(np.concatenate([[0], np.cumsum(counts)]), indices), x.take(order)

@@ -1,24 +1,29 @@
-"""Ties together the rows of a large mode that the same slices use, so that a trial has few rows to learn.
+"""Ties rows of a large mode together, so that a trial has few to learn: the quiet ones, or alike ones.
 
-It is spectral clustering, as in Ng, Jordan and Weiss's "On spectral clustering" (2001): k-means on the
-directions of the leading singular vectors of the normalised counts of slices by rows.
+Rows are alike if the same slices use them. That is spectral clustering, as in Ng, Jordan and Weiss's "On
+spectral clustering" (2001): k-means on the directions of the leading singular vectors of the normalised
+counts of slices by rows.
 """
 
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array, Block
-from elastic_cp.model.solvers.cells import Cells
+from elastic_cp.model.block import Array, Block, run_of_slices
+from elastic_cp.model.search.tournament import WIDE_ROWS
+from elastic_cp.model.solvers.cells import Cells, aligned
+from elastic_cp.model.solvers.chunks import slices_holding
 
 GROUPS = 150
 """For each mode that has over four times as many rows."""
+BUSIEST = WIDE_ROWS // 2
+"""Stay by themselves where the quiet rows are tied, in a wide mode."""
 DIMENSIONS = 16
 ROUNDS = 8
 """Of the power method, and then of k-means."""
 ROWS_AT_ONCE = 1 << 14
 """Are compared with the centres, which takes 600 bytes for each."""
-SLICES_AT_ONCE = 1 << 19
-"""Have their directions in memory, at 64 bytes each."""
+EMBEDDED = (160, 1 << 19)
+"""The nonzeros that a mode is grouped by: for each of its rows, and at least."""
 BYTES_PER_ROW = 20 * DIMENSIONS
 """The peak while a mode is grouped, whatever the rank."""
 GLIMPSE = 16
@@ -29,27 +34,22 @@ every few entries, and at least so many of a mean slice's."""
 class Grouping:
     """A sample, and the way between the tensor's rows and the sample's. Lists leave out the slice mode."""
 
-    def __init__(self, sample: Block, margins: list[Array], random: np.random.Generator | None) -> None:
-        """Without `random`, every row stays by itself."""
+    def __init__(self, sample: Block, margins: list[Array], groups: dict[int, Array]) -> None:
+        """`groups` has each row's, for some modes."""
         self.sample, self.margins = sample, list(margins)
         self._groups: dict[int, tuple[Array, Array]] = {}
         """By mode, each row's group and its part of that group's counts."""
-        large = [mode for mode, margin in enumerate(margins) if len(margin) > 4 * GROUPS]
-        if not (random and large and len(sample.values)):
+        if not groups:
             return
-        sample = _thinned(sample)
-        found = [_clustered(_embedded(sample, n, len(margins[n]), random), margins[n], random) for n in large]
-        # Only now, since a node may have no room for the copy beside what `_embedded` takes.
         sample = replace(sample, indices=sample.indices.copy(), values=np.ascontiguousarray(sample.values))
-        for mode, groups in zip(large, found, strict=True):
-            margin = margins[mode]
-            self.margins[mode] = np.bincount(groups, margin)
-            parts = margin / (self.margins[mode][groups] + 1e-30)
-            self._groups[mode] = groups, parts.astype(np.float32)[:, None]
+        for mode, own in groups.items():
+            self.margins[mode] = np.bincount(own, margins[mode])
+            parts = margins[mode] / (self.margins[mode][own] + 1e-30)
+            self._groups[mode] = own, parts.astype(np.float32)[:, None]
             if sample.mask:
-                mask = sample.mask.grouped(mode + (mode >= sample.slice_mode), groups, parts)
+                mask = sample.mask.grouped(mode + (mode >= sample.slice_mode), own, parts)
                 sample = replace(sample, mask=mask)
-            sample.indices[:, mode] = groups.astype(sample.indices.dtype)[sample.indices[:, mode]]
+            sample.indices[:, mode] = own.astype(sample.indices.dtype)[sample.indices[:, mode]]
         sizes = list(map(len, self.margins))
         sizes.insert(sample.slice_mode, len(sample.starts) - 1)
         self.sample = replace(sample, sizes=tuple(sizes))
@@ -67,6 +67,30 @@ class Grouping:
         return found
 
 
+def alike_rows_tied(sample: Block, margins: list[Array], random: np.random.Generator) -> Grouping:
+    large = [n for n, margin in enumerate(margins) if len(margin) > 4 * GROUPS and len(sample.values)]
+    sample = _thinned(sample) if large else sample
+    groups = {n: _clustered(_embedded(sample, n, len(margins[n]), random), margins[n], random) for n in large}
+    return Grouping(sample, margins, groups)
+
+
+def quiet_rows_tied(sample: Block, margins: list[Array]) -> Grouping:
+    large = {n: margin for n, margin in enumerate(margins) if len(margin) > WIDE_ROWS}
+    return Grouping(sample, margins, {n: in_one_group(busiest(m, BUSIEST), len(m)) for n, m in large.items()})
+
+
+def busiest(margin: Array, count: int) -> Array:
+    """In rising order, so that the leading ones are still a fair sample. Of equal ones, the first."""
+    return np.sort(np.argsort(-margin, kind="stable")[:count]) if count < len(margin) else np.arange(count)
+
+
+def in_one_group(apart: Array, size: int) -> Array:
+    """Each row's group, where all but these are in the last."""
+    groups = np.full(size, len(apart))
+    groups[apart] = np.arange(len(apart))
+    return groups
+
+
 def _thinned(sample: Block) -> Block:
     """A view."""
     stride = max(len(sample.values) // (len(sample.starts) * GLIMPSE), 1)
@@ -74,35 +98,15 @@ def _thinned(sample: Block) -> Block:
     return replace(sample, starts=-(-sample.starts // stride), indices=indices, values=values)
 
 
-def _counts(sample: Block, mode: int) -> tuple[Cells, Array]:
-    """Of the slices by that mode's rows."""
-    rows = sample.indices[:, mode]
-    begins = np.append(True, rows[1:] != rows[:-1])
-    begins[sample.starts[sample.starts < len(rows)]] = True
-    firsts = np.flatnonzero(begins)
-    cells = Cells(np.searchsorted(firsts, sample.starts), rows[firsts].astype(np.uint32)[:, None])
-    return cells, np.add.reduceat(sample.values, firsts, dtype=np.float32)
-
-
 def _embedded(sample: Block, mode: int, size: int, random: np.random.Generator) -> Array:
     """A direction for each row. Roots keep a slice's habits, and busy slices and rows, from deciding all."""
-    cells, weights = _counts(sample, mode)
+    some = run_of_slices(sample, 0, slices_holding(sample, 0, max(EMBEDDED[0] * size, EMBEDDED[1])))
+    cells, weights = Cells.of_one_mode(some, mode)
     np.sqrt(weights, out=weights)
     weights /= np.repeat(np.sqrt(cells.per_slice(weights) + np.float32(1e-30)), np.diff(cells.starts))
 
-    def through_run(vectors: Array, first: int) -> Array:
-        starts = cells.starts[first : first + SLICES_AT_ONCE + 1]
-        run, own = (
-            Cells(starts - starts[0], cells.indices[starts[0] : starts[-1]]),
-            weights[starts[0] : starts[-1]],
-        )
-        return run.sum_into_others(own, run.sum_into_slices(own, [vectors]), [vectors])[0]
-
     def through_slices(vectors: Array) -> Array:
-        sums = through_run(vectors, 0)
-        for first in range(SLICES_AT_ONCE, len(cells.starts) - 1, SLICES_AT_ONCE):
-            sums += through_run(vectors, first)
-        return sums
+        return cells.through_slices(weights, aligned(vectors))
 
     degrees = through_slices(np.ones((size, 1), np.float32))
     scales = (degrees + np.median(degrees) + np.float32(1e-9)) ** -0.5

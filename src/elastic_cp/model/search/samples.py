@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp import libraries
 from elastic_cp.model.block import Array, Block, run_of_slices
 from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.mask import Mask
@@ -46,6 +47,7 @@ PIECE, HEAVY = 2, 16
 """In mean slices: the most that a visit should stand for, and the weight from which a slice is cut up."""
 VISITS = 64
 """Its pieces are larger if there would be more."""
+MARKS_AT_ONCE = 1 << 12
 WHOLE_VISITS = 8
 """Of a giant that keeps its weight, at which the noise of pieces would outweigh all the other slices."""
 
@@ -229,12 +231,11 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     starts, slices = starts[slices], slices if isinstance(pool, slice) else pool[slices]
     events, taken[parted] = _events(block, slices[parted], gaps, phases[parted])
     scales[parted] *= gaps
-    entries, is_event = _runs(starts, taken), np.repeat(parted, taken)
-    entries[is_event] = events
-    values = block.values.take(entries)
-    values[is_event] = 1
+    starts[parted], at_events = -1, _runs((np.cumsum(taken) - taken)[parted], taken[parted])
+    indices, values = (_copied_runs(each, starts, taken) for each in (block.indices, block.values))
+    indices[at_events], values[at_events] = block.indices.take(events, axis=0), 1
     mask = block.mask and block.mask.taken(block.slice_mode, slices)
-    taken_block = _block(block, block.sizes, taken, block.indices.take(entries, axis=0), values, mask)
+    taken_block = _block(block, block.sizes, taken, indices, values, mask)
     scales = np.sqrt(scales) if loss.signed else scales
     return Sample(taken_block, scales, places, lightening)
 
@@ -272,7 +273,14 @@ def _events(block: Block, slices: Array, gaps: Array, phases: Array) -> tuple[Ar
     firsts = sums[ends - lengths[which]] + phases * gaps
     counts = np.ceil((sums[ends] - firsts) / gaps).astype(np.int64).clip(0)
     marks = np.repeat(firsts, counts) + np.repeat(gaps, counts) * _runs(np.zeros_like(counts), counts)
-    return entries[np.searchsorted(sums[1:-1], marks, "right")], counts
+    # In the order of the slices, and a window at a time, the search stays in the cache.
+    order, found = np.argsort(which, kind="stable"), np.empty(len(marks), np.int64)
+    places = _runs((np.cumsum(counts) - counts)[order], counts[order])
+    for some in (places[first : first + MARKS_AT_ONCE] for first in range(0, len(places), MARKS_AT_ONCE)):
+        own = marks[some]
+        low, high = np.searchsorted(sums[1:-1], [own.min(), own.max()], "right")
+        found[some] = entries[low + np.searchsorted(sums[1 + low : 1 + high], own, "right")]
+    return found, counts
 
 
 def assemble(
@@ -371,6 +379,18 @@ def _runs(firsts: Array, lengths: Array) -> Array:
     positions = np.repeat(firsts - (np.cumsum(lengths) - lengths), lengths)
     positions += np.arange(len(positions))
     return positions
+
+
+def _copied_runs(entries: Array, firsts: Array, lengths: Array) -> Array:
+    """These runs, one after another. One whose first entry is negative is left for the caller to fill."""
+    if paged.is_paged(entries):
+        return entries.take(_runs(firsts, lengths) * np.repeat(firsts >= 0, lengths), axis=0)
+    copy = np.empty((int(lengths.sum()), *entries.shape[1:]), entries.dtype)
+    width = entries.itemsize * math.prod(entries.shape[1:])
+    libraries.call(
+        libraries.load("model", "cells"), "copy_runs", len(firsts), firsts, lengths, width, entries, copy
+    )
+    return copy
 
 
 def _middles(weights: Array) -> Array:

@@ -10,7 +10,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from elastic_cp.model.problem import Problem
+from elastic_cp.model.losses import loss_named
+from elastic_cp.model.problem import Problem, Settings
 
 MOST_SEARCHERS = 32
 KEPT = 4
@@ -30,7 +31,11 @@ ENOUGH = (3, 20)
 """The generations and the trials of a whole search. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
 LEAST_COST = 1 / 2
-"""Below it they cost less, down to this, and a few searchers get more of them. Many never need to."""
+"""Of a trial at a low rank, against the usual one."""
+MANY = 12
+"""So many trials side by side are worth the third generation. The first heats then reach further down."""
+WIDE_ROWS = 1 << 15
+"""A shared mode with more makes every trial dear, and further trials gain little."""
 LARGE = 50_000_000
 """Nonzeros. Few nodes take longer to train on more than to search, so their trials count the least too."""
 MOST_COSTLY_THREADS = 8
@@ -70,6 +75,14 @@ class Standings(msgspec.Struct, frozen=True):
     done: bool = False
 
 
+class Budget(NamedTuple):
+    """A search ends once it has had both the generations and the trials."""
+
+    generations: float
+    trials: float
+    lineages: int = KEPT
+
+
 class Winner(NamedTuple):
     """Where a kept model's rows are: with a searcher, or among those that were kept before."""
 
@@ -77,28 +90,48 @@ class Winner(NamedTuple):
     earlier: int | None
 
 
+def may_be_wide(settings: Settings) -> bool:
+    """The other kinds of trial are whole small fits, and need all rows."""
+    loss = loss_named(settings.loss)
+    return not (settings.only_given or loss.log_link or loss.positive)
+
+
+def is_wide(problem: Problem) -> bool:
+    sizes = (size for mode, size in enumerate(problem.shape) if mode != problem.slice_mode)
+    return max(sizes) > WIDE_ROWS and may_be_wide(problem.settings)
+
+
+def budget_of(problem: Problem) -> Budget:
+    if is_wide(problem):
+        return Budget(1, 3, 2)  # A lone searcher tries with groups and without, and goes on from the better.
+    cost = max(problem.settings.rank / USUAL_RANK, 1) * min(problem.threads, MOST_COSTLY_THREADS)
+    return Budget(ENOUGH[0] / cost, ENOUGH[1] / cost * (2 if problem.totals.nnz > LARGE else 1))
+
+
 def choose_trials(problem: Problem, standings: Standings, searchers: int) -> list[Trial]:
     draws = random.Random(f"{problem.settings.seed} {standings.generations}")
     best, trials = standings.kept[0] if standings.kept else Kept(0.0, HEAT[0]), []
+    lineages, span = budget_of(problem).lineages, 3 if searchers >= MANY and not standings.kept else 2
     for searcher in range(searchers):
-        heat = min(best.heat * HEAT_CHANGE ** (1 - 2 * (searcher + draws.random()) / searchers), HEAT[1])
-        # However few the searchers, there are `KEPT` lineages, which take turns.
-        is_new = len(standings.kept) + searcher < KEPT and not problem.warm
-        turn = standings.trials + standings.generations * (searchers % KEPT == 0) + searcher
+        heat = min(best.heat * HEAT_CHANGE ** (1 - span * (searcher + draws.random()) / searchers), HEAT[1])
+        if is_wide(problem) and searchers < KEPT and standings.trials < KEPT:  # Too few to find another.
+            heat = HEAT[0]
+        # However few the searchers, the lineages take turns.
+        is_new = len(standings.kept) + searcher < lineages and not problem.warm
+        turn = standings.trials + standings.generations * (searchers % lineages == 0) + searcher
         parent = turn % len(standings.kept) if standings.kept and not is_new else None
         both_tried = standings.kept and standings.trials > 1
         grouped = best.grouped if both_tried else (standings.trials + searcher) % 2 == 1
+        grouped &= parent is None or not is_wide(problem)
         trials.append(Trial(draws.getrandbits(32), parent, heat, standings.generations, grouped))
     return trials
 
 
 def judge(
-    rank: int,
+    budget: Budget,
     standings: Standings,
     trials: Mapping[int, tuple[Trial, float]],
     earlier: float | None,
-    threads: int = 1,
-    entries: int = 0,
 ) -> tuple[Standings, list[Winner]]:
     """`trials` has each searcher's with its score, and `earlier` the score of a warm start's own rows."""
     scored = {searcher: each for searcher, each in trials.items() if math.isfinite(each[1])}
@@ -108,7 +141,7 @@ def judge(
         field.append((Kept(score, trial.heat, lineage, trial.grouped), Winner(searcher, None)))
     field.sort(key=lambda each: -each[0].score)
     best_of_lineage = {each[0].lineage: each for each in reversed(field)}
-    field = [each for each in field if each is best_of_lineage[each[0].lineage]][:KEPT]
+    field = [each for each in field if each is best_of_lineage[each[0].lineage]][: budget.lineages]
     best = field[0][0].score if field else -math.inf
     margin, confirmations = GAIN * abs(best), standings.confirmations
     if earlier is not None and not standings.kept and not best > earlier + RENAMING_GAIN / 2 * abs(best):
@@ -118,9 +151,10 @@ def judge(
         confirmations = (confirmations + len(trials) - len(scored)) * stands
         confirmations += sum(score >= best - margin for _, score in scored.values())
     generations, count = standings.generations + 1, standings.trials + len(trials)
-    cost = max(rank / USUAL_RANK, LEAST_COST) * min(threads, MOST_COSTLY_THREADS)
-    work = count * max(cost * (LEAST_COST if entries > LARGE else 1), LEAST_COST)
-    spent = generations * max(cost, 1) >= ENOUGH[0] and work >= ENOUGH[1]
+    spent = (
+        generations >= min(budget.generations, 2 if len(trials) >= MANY else math.inf)
+        and count >= budget.trials
+    )
     # The few best of many trials are close on any tensor.
     declined = bool(trials) and all(math.isnan(score) for _, score in trials.values())
     done = spent or declined or confirmations >= max(KEPT, len(trials) / 2)

@@ -14,6 +14,8 @@ from elastic_cp.model.block import Array, Block
 
 LANES = 8
 MOST_RANK = 256
+CACHED_BYTES = 1 << 20
+"""More rows outgrow the level-2 cache, so the loops fetch them ahead."""
 LEAST_WHOLE_SLICES = 8
 """With fewer, a matrix product saves less than its operand costs."""
 
@@ -24,11 +26,12 @@ class _Task(enum.IntEnum):
     SUM_INTO_SLICES = 2
     SUM_INTO_OTHERS = 3
     TIMES_HESSIAN = 4
+    THROUGH_SLICES = 5
 
 
 class _Request(ctypes.Structure):
     _fields_ = (
-        *((name, ctypes.c_int64) for name in ("task", "slices", "others", "width")),
+        *((name, ctypes.c_int64) for name in ("task", "slices", "others", "width", "prefetches")),
         *((name, ctypes.c_void_p) for name in ("starts", "indices", "numbers", "slice_rows")),
         *((name, ctypes.c_void_p * 7) for name in ("rows", "sums")),
     )
@@ -55,6 +58,19 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
             and np.array_equal(indices[cells:], indices[:-cells])
         )
         return (WholeSlices if is_whole else Cells)(starts, indices.astype(np.uint32, order="C"))
+
+    @staticmethod
+    def of_one_mode(block: Block, mode: int) -> tuple["Cells", Array]:
+        """The slices by the rows of one other mode, with their values. Neighbours in a row are summed."""
+        starts, rows, values = (
+            block.starts.copy(),
+            block.indices[:, mode].astype(np.uint32),
+            block.values.astype(np.float32),
+        )
+        libraries.call(
+            libraries.load("model", "cells"), "sum_neighbours", len(starts) - 1, starts, rows, values
+        )
+        return Cells(starts, rows[: starts[-1], None]), values[: starts[-1]]
 
     def predict(self, rows: Array, others: Sequence[Array], exactly: bool = False) -> Array:
         """The model at each cell, computed in float32, or in float64 if `exactly`."""
@@ -83,6 +99,12 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
         self._run(_Task.TIMES_HESSIAN, np.ascontiguousarray(weights, np.float32), result, others)
         return result[:, : moves.shape[1]]
 
+    def through_slices(self, weights: Array, rows: Array) -> Array:
+        """With one other mode: `sum_into_others` of its `sum_into_slices`, in one walk."""
+        sums = libraries.aligned_zeros(len(rows), _width(rows.shape[1]))
+        self._run(_Task.THROUGH_SLICES, np.ascontiguousarray(weights, np.float32), None, [rows], [sums])
+        return sums[:, : rows.shape[1]]
+
     def per_slice(self, numbers: Array, combine: np.ufunc = np.add) -> Array:
         """Reduces one number a cell to one a slice. An empty slice gets zero."""
         result = np.zeros(len(self.starts) - 1, numbers.dtype)
@@ -91,16 +113,22 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
         return result
 
     def _run(
-        self, task: _Task, numbers: Array, rows: Array, others: Sequence[Array], sums: Sequence[Array] = ()
+        self,
+        task: _Task,
+        numbers: Array,
+        rows: Array | None,
+        others: Sequence[Array],
+        sums: Sequence[Array] = (),
     ) -> None:
-        assert len(numbers) == len(self.indices) and len(rows) == len(self.starts) - 1
-        rows, others = padded(rows), [padded(other) for other in others]
+        assert len(numbers) == len(self.indices) and (rows is None or len(rows) == len(self.starts) - 1)
+        rows, others = None if rows is None else padded(rows), [padded(other) for other in others]
         call = _Request(
             task,
-            len(rows),
+            len(self.starts) - 1,
             len(others),
-            rows.shape[1],
-            *(array.ctypes.data for array in (self.starts, self.indices, numbers, rows)),
+            others[0].shape[1],
+            sum(other.nbytes for other in others) > CACHED_BYTES,
+            *map(libraries.address, (self.starts, self.indices, numbers, rows)),
             tuple(other.ctypes.data for other in others),
             tuple(part.ctypes.data for part in sums),
         )

@@ -59,10 +59,9 @@ def margins_of(block: Block) -> list[Array]:
 
 def selected(block: Block, kept: Array) -> Block:
     """The same slices, with only the entries for which `kept` is true."""
-    starts = np.concatenate([[0], np.cumsum(kept)])[block.starts]
-    return replace(
-        block, starts=starts, indices=block.indices.compress(kept, axis=0), values=block.values[kept]
-    )
+    places = np.flatnonzero(kept)
+    indices, values = block.indices.take(places, axis=0), block.values.take(places)
+    return replace(block, starts=np.searchsorted(places, block.starts), indices=indices, values=values)
 
 
 def with_zeros(block: Block) -> Block:

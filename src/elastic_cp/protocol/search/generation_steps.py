@@ -212,14 +212,7 @@ async def _generation(
     else:
         scores, earlier = await _most_of(running, quorum), None
     outcomes = {searcher: (trials[searcher], score) for searcher, score in scores.items()}
-    standings, winners = tournament.judge(
-        layout.problem.settings.rank,
-        standings,
-        outcomes,
-        earlier,
-        layout.problem.threads,
-        layout.problem.totals.nnz,
-    )
+    standings, winners = tournament.judge(tournament.budget_of(layout.problem), standings, outcomes, earlier)
 
     in_memory = view.writer.deferral.lasts
 

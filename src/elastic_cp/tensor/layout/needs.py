@@ -9,8 +9,8 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring import zeros
-from elastic_cp.model.search import row_groups, samples
-from elastic_cp.model.search.tournament import MOST_SEARCHERS
+from elastic_cp.model.search import held_rows, row_groups, samples
+from elastic_cp.model.search.tournament import MOST_SEARCHERS, may_be_wide
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import Survey
 from elastic_cp.tensor.source import Mode
@@ -214,10 +214,11 @@ def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes
         for sizes in (samples.TRAINING, samples.validation_sizes(settings))
     )
     row_bytes, work = 4 * settings.rank, SEARCH_WORK[0] * min(training + validation, SEARCH_WORK[1])
+    most = held_rows.MOST_HELD if may_be_wide(settings) else shared_rows
+    held_sizes = [min(size, most) for mode, size in enumerate(shape) if mode != grid.slice_mode]
     if not loss_named(settings.loss).signed:
-        longest = max(size for mode, size in enumerate(shape) if mode != grid.slice_mode)
         # Rows are grouped before a trial has made its copies.
-        rows = max(SEARCH_COPIES[1] * row_bytes * shared_rows, row_groups.BYTES_PER_ROW * longest)
+        rows = max(SEARCH_COPIES[1] * row_bytes * sum(held_sizes), row_groups.BYTES_PER_ROW * max(held_sizes))
         return 2 * (training + validation) * entry_bytes + rows + LABEL_BYTES * shared_rows + work
     # Least squares grows twice the rank. It has its samples in 32 bits too, and one sorted by every mode.
     held = (training + validation) * entry_bytes + (len(shape) * training + validation) * 4 * len(shape)
@@ -225,7 +226,8 @@ def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes
     # Its own sample is smaller. The entries above are counted generously, or `heavy-label` would be under.
     drawn = min(entries, samples.wanted_entries(shared_rows, settings.rank, *samples.SIGNED_TRAINING))
     slices = shape[grid.slice_mode] * max(drawn, validation) / entries
-    return int(held + 2 * row_bytes * (SEARCH_COPIES[0] * slices + SEARCH_COPIES[1] * shared_rows) + work)
+    copies = 2 * row_bytes * (SEARCH_COPIES[0] * slices + SEARCH_COPIES[1] * sum(held_sizes))
+    return int(held + copies + LABEL_BYTES * shared_rows + work)
 
 
 def least_memory(rows: int, grid: Grid, settings: Settings) -> Memory:

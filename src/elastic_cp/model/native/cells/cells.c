@@ -1,6 +1,8 @@
 /* Runs the loops of loops.h with the widest vectors that the processor has and the rows fill. */
 #include "cells.h"
 
+#include <string.h>
+
 #ifdef __x86_64__
 #include <xmmintrin.h>
 
@@ -33,4 +35,26 @@ void pool_rates(const Rates *request) {
     int before = flush_denormals(1);
     kernel_for(16)->rates(request);
     flush_denormals(before);
+}
+
+/* In place: sums the neighbours in a slice that have the same row. */
+void sum_neighbours(int64_t slices, int64_t *starts, uint32_t *rows, float *values) {
+    int64_t kept = 0;
+    for (int64_t slice = 0, at = 0; slice < slices; starts[++slice] = kept) {
+        int64_t last = -1;
+        float sum = 0;
+        for (; at < starts[slice + 1]; at++) {
+            const int is_new = rows[at] != last;
+            kept += is_new;
+            rows[kept - 1] = last = rows[at];
+            values[kept - 1] = sum = values[at] + sum * !is_new;
+        }
+    }
+}
+
+/* Copies runs of entries, of `width` bytes each, end to end. It skips those whose first is negative. */
+void copy_runs(int64_t runs, const int64_t *firsts, const int64_t *lengths, int64_t width, const char *from, char *to) {
+    for (int64_t run = 0; run < runs; to += lengths[run++] * width) {
+        if (firsts[run] >= 0) memcpy(to, from + firsts[run] * width, lengths[run] * width);
+    }
 }

@@ -3,11 +3,11 @@
 
 enum { MOST_OTHERS = 7 };
 
-typedef enum { PREDICT, PREDICT_EXACTLY, SUM_INTO_SLICES, SUM_INTO_OTHERS, TIMES_HESSIAN } Task;
+typedef enum { PREDICT, PREDICT_EXACTLY, SUM_INTO_SLICES, SUM_INTO_OTHERS, TIMES_HESSIAN, THROUGH_SLICES } Task;
 
 /* Mirrored by `_Request` in solvers/cells.py. */
 typedef struct {
-    int64_t task, slices, others, width;
+    int64_t task, slices, others, width, prefetches;
     const int64_t *starts;
     const uint32_t *indices;
     void *numbers, *slice_rows, *rows[MOST_OTHERS], *sums[MOST_OTHERS];

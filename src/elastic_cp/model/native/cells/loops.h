@@ -6,6 +6,7 @@
 #define INLINE static inline __attribute__((always_inline)) TARGET
 
 enum { MOST_VECTORS = 256 / LANES };
+enum { AHEAD = 16 }; /* Cells, by which rows are fetched before they are needed. */
 
 typedef float Vector __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef float Half __attribute__((vector_size(2 * LANES), aligned(4), may_alias));
@@ -24,6 +25,7 @@ typedef struct {
     Vector *slice_rows;
     const Vector *rows[MOST_OTHERS];
     Vector *sums[MOST_OTHERS];
+    int64_t prefetched; /* The cells before this one fetch a later cell's rows. */
 } Call;
 
 INLINE float total(Vector v) {
@@ -47,12 +49,23 @@ INLINE Vector product(const Call *call, const uint32_t *cell, int64_t v, int oth
     return result;
 }
 
+INLINE void prefetch(const Call *call, const Vector *const *rows, int64_t at, int others, int64_t vectors) {
+    if (at >= call->prefetched) return;
+    for (int mode = 0; mode < others; mode++) {
+        const char *row = (const char *)(rows[mode] + call->indices[(at + AHEAD) * others + mode] * vectors);
+        for (int64_t byte = 0; byte < vectors * (int64_t)sizeof(Vector); byte += 64) {
+            __builtin_prefetch(row + byte);
+        }
+    }
+}
+
 INLINE void predict(const Call *call, int64_t slice, int others, int64_t vectors) {
     const Vector *row = call->slice_rows + slice * vectors;
     float *restrict predictions = call->numbers;
     for (int64_t at = call->starts[slice], end = call->starts[slice + 1]; at < end; at++) {
         const uint32_t *cell = call->indices + at * others;
         Vector sum = {0};
+        prefetch(call, call->rows, at, others, vectors);
         for (int64_t v = 0; v < vectors; v++) {
             sum += row[v] * product(call, cell, v, others, vectors);
         }
@@ -75,6 +88,7 @@ INLINE void predict_exactly(const Call *call, int64_t slice, int others, int64_t
     for (int64_t at = call->starts[slice], end = call->starts[slice + 1]; at < end; at++) {
         const uint32_t *cell = call->indices + at * others;
         Wide sum = {0};
+        prefetch(call, call->rows, at, others, vectors);
         for (int64_t half = 0; half < 2 * vectors; half++) {
             Wide term = widen(row, half);
             for (int mode = 0; mode < others; mode++) {
@@ -90,19 +104,37 @@ INLINE void predict_exactly(const Call *call, int64_t slice, int others, int64_t
     }
 }
 
-INLINE void sum_into_slice(const Call *call, int64_t slice, int others, int64_t vectors) {
+INLINE void sum_of_slice(const Call *call, int64_t slice, Vector *sum, int others, int64_t vectors) {
     const float *weights = call->numbers;
-    Vector sum[MOST_VECTORS];
     for (int64_t v = 0; v < vectors; v++) {
         sum[v] = (Vector){0};
     }
     for (int64_t at = call->starts[slice], end = call->starts[slice + 1]; at < end; at++) {
+        prefetch(call, call->rows, at, others, vectors);
         for (int64_t v = 0; v < vectors; v++) {
             sum[v] += weights[at] * product(call, call->indices + at * others, v, others, vectors);
         }
     }
+}
+
+INLINE void sum_into_slice(const Call *call, int64_t slice, int others, int64_t vectors) {
+    Vector sum[MOST_VECTORS];
+    sum_of_slice(call, slice, sum, others, vectors);
     for (int64_t v = 0; v < vectors; v++) {
         call->slice_rows[slice * vectors + v] = sum[v];
+    }
+}
+
+/* With one other mode: hands the slice's sum back to the rows that it came from. */
+INLINE void through_slice(const Call *call, int64_t slice, int64_t vectors) {
+    const float *weights = call->numbers;
+    Vector sum[MOST_VECTORS];
+    sum_of_slice(call, slice, sum, 1, vectors);
+    for (int64_t at = call->starts[slice], end = call->starts[slice + 1]; at < end; at++) {
+        prefetch(call, (const Vector *const *)call->sums, at, 1, vectors);
+        for (int64_t v = 0; v < vectors; v++) {
+            call->sums[0][call->indices[at] * vectors + v] += weights[at] * sum[v];
+        }
     }
 }
 
@@ -115,6 +147,7 @@ INLINE void times_hessian(const Call *call, int64_t slice, int others, int64_t v
     }
     for (int64_t at = call->starts[slice], end = call->starts[slice + 1]; at < end; at++) {
         Vector dot = {0};
+        prefetch(call, call->rows, at, others, vectors);
         for (int64_t v = 0; v < vectors; v++) {
             products[v] = product(call, call->indices + at * others, v, others, vectors);
             dot += row[v] * products[v];
@@ -138,6 +171,8 @@ INLINE void sum_into_others(const Call *call, int64_t slice, int others, int64_t
             offsets[mode] = call->indices[at * others + mode] * vectors;
         }
         float weight = weights[at];
+        prefetch(call, call->rows, at, others, vectors);
+        prefetch(call, (const Vector *const *)call->sums, at, others, vectors);
         for (int64_t v = 0; v < vectors; v++) {
             /* Each mode gets the product of the modes before it and the modes after it. */
             Vector own[MOST_OTHERS], before[MOST_OTHERS];
@@ -171,6 +206,9 @@ INLINE void run_shaped(const Call *call, int others, int64_t vectors) {
             break;
         case TIMES_HESSIAN:
             times_hessian(call, slice, others, vectors);
+            break;
+        case THROUGH_SLICES:
+            through_slice(call, slice, vectors);
             break;
         case SUM_INTO_OTHERS:
             sum_into_others(call, slice, others, vectors);
@@ -207,6 +245,7 @@ TARGET static void run(const Request *request) {
         call.rows[mode] = request->rows[mode];
         call.sums[mode] = request->sums[mode];
     }
+    call.prefetched = request->prefetches ? call.starts[call.slices] - AHEAD : 0;
     switch (call.others) {
     case 1:
         run_with_others(&call, 1);
