@@ -5,6 +5,8 @@ part serves or saves rows that differ from the replay's.
 
 An epoch's first rows are those of the latest version, or those of a later step of an earlier epoch's replay.
 Only private rows may differ from that step's, and those must be refitted before anything is made of them.
+
+A part that names a subset changes only those rows. A read of one gets them, and then the sum of the others.
 """
 
 import math
@@ -59,6 +61,7 @@ def check(record, ledger, findings):
             replay.check_resumed([each for number, each in replays[fit].items() if number >= since])
         elif latest:
             replay.check_start(latest, centers.get(origins[job, latest["version"]]))
+        replay.take_guesses(replays[fit].values())
         replays[fit][epoch] = replay
         for step in replay.steps():
             if manifest := manifests[job, epoch].pop(step, None):
@@ -99,6 +102,10 @@ class Replay:
         self.history = {}
         """By step: the rows and the sequence numbers."""
         self._unfitted = set()
+        late = self._sequences.keys() - {event["block"] for event in events["work"] if event["goes_on"]}
+        self._guessed = late if self.goes_on and len(late) > 1 else set()
+        """The blocks that may share their counts with another lost one, until their next exchange."""
+        self._guessed_at = {}
         self._parts, self._staged_at = {}, {}
         self._standing = defaultdict(dict)
         self._reads = defaultdict(list)
@@ -162,6 +169,10 @@ class Replay:
         if self.goes_on:  # Nobody has read the rows of a block that was never let in.
             self.rows = next((rows for rows, own in states[::-1] if own == self._sequences), {}) | self.rows
 
+    def take_guesses(self, earlier):
+        for other in earlier if self.goes_on else ():
+            self._guessed |= other._guessed_at.get(self.first_step, set())
+
     def _check_kept(self, earlier):
         mode = self._problem.slice_mode
         for work in self._events["work"]:
@@ -195,14 +206,14 @@ class Replay:
                 _same(rule, event["rule"]), "P2 every owner gets the same weights", f"step {event['step']}"
             )
             exchanges[event["step"]].update(map(tuple, event["exchanges"]))
-        unheard = set(self._sequences)
+        self._guessed_at[self.first_step] = guessed = self._guessed
         for step in sorted(rules):
             self._apply(Rule(**rules[step]), sorted(exchanges[step]))
             for block in (block for block, its_step in admitted.items() if its_step == step):
                 self._check_reads(block, self._sequences[block])
                 self._findings.seen["blocks that joined late"] += 1
-            unheard -= {block for block, _ in exchanges[step]}
-            self._check_mass(Rule(**rules[step]), step, may_estimate=self.goes_on and bool(unheard))
+            self._guessed_at[step] = guessed = guessed - {block for block, _ in exchanges[step]}
+            self._check_mass(Rule(**rules[step]), step, may_estimate=bool(guessed))
             self.history[step] = (dict(self.rows), dict(self._sequences))
             yield step
 
@@ -238,8 +249,12 @@ class Replay:
         for event in self._events["sent"]:
             if (part := self._parts.get(_part_name(event))) is not None:
                 rows = {mode: proposal["rows"] for mode, proposal in part.items()}
+                subsets = {mode: each["subset"] for mode, each in part.items() if each["subset"]}
+                self._findings.seen["parts with only some rows"] += bool(subsets)
                 self._require(
-                    has_sketch(rows, event["sketch"]), "P2 a part arrives as it was sent", _part_name(event)
+                    has_sketch(rows, event["sketch"]) and subsets == event["subsets"],
+                    "P2 a part arrives as it was sent",
+                    _part_name(event),
                 )
 
     def _apply(self, rule, exchanges):
@@ -273,7 +288,7 @@ class Replay:
         by_node = defaultdict(list)
         for name in names:
             if mode in self._parts[name]:
-                by_node[self._staged_at[name]].append(Proposal(**self._parts[name][mode]))
+                by_node[self._staged_at[name]].append(_at_every_row(**self._parts[name][mode]))
         own = by_node.pop(self._owners[shard], [])
         if loss_of(self._problem).by_counts:
             return own + [Proposal(sum(each.rows for each in relayed)) for relayed in by_node.values()]
@@ -291,7 +306,13 @@ class Replay:
 
     def _has_read(self, event):
         rows = self.rows.get(event["shard"])
-        return rows is not None and has_sketch(rows, event["sketch"])
+        if rows is None:
+            return False
+        for mode, subset in event["subsets"].items():
+            flags = _flags(subset)
+            rest = rows[mode][~flags].sum(axis=0, dtype=np.float64)
+            rows = rows | {mode: np.vstack([rows[mode][flags], rest])}
+        return has_sketch(rows, event["sketch"])
 
     def _check_mass(self, rule, step, *, may_estimate):
         """A block whose counts were added again, or taken out, would change the center's total.
@@ -308,6 +329,19 @@ class Replay:
 
     def _require(self, holds, rule, detail):
         self._findings.require(holds, rule, f"{self._name}: {detail}")
+
+
+def _flags(subset):
+    size, bits = subset
+    return np.unpackbits(np.frombuffer(bits, np.uint8), bitorder="little")[:size] == 1
+
+
+def _at_every_row(rows, share, subset):
+    if subset is None:
+        return Proposal(rows, share)
+    whole = np.zeros((subset[0], rows.shape[1]), rows.dtype)
+    whole[_flags(subset)] = rows
+    return Proposal(whole, share)
 
 
 def _part_name(event):

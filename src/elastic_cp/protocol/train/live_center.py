@@ -1,7 +1,7 @@
 """Where a new epoch finds a center that is newer than the latest version: in the memory of its workers.
 
 Each worker keeps the rows that it last read, which are all as of one step, with the coordinator's snapshot of
-that step.
+that step. Where a block holds only the rows that it touches, each shard is also kept whole by a few workers.
 
 Rules:
 - Every shared shard comes from one step of one epoch, and that step descends from the latest version.
@@ -81,6 +81,12 @@ def from_the_ledger(record: JobRecord, layout: Layout, assignment: Assignment | 
     else:
         snapshot = m.Snapshot(0, (0,) * layout.grid.blocks, None, 0)
     return Start(_for_blocks(snapshot, layout), {}, {}, _kept_ranges(assignment, []) if assignment else {})
+
+
+def may_be_kept(view: View) -> bool:
+    """Whether some worker has rows that training might go on from."""
+    kept = (each for opened in view.opened.values() for each in opened.positions.values())
+    return any(each.epoch > view.writer.record.rolled_back_in and can_go_on_from(each, view) for each in kept)
 
 
 async def newest(view: View, layout: Layout, assignment: Assignment | None = None) -> Start:
@@ -253,6 +259,7 @@ def _sources(view: View, shards: list[int], alike: list[Holder]) -> dict[int, Ho
     for shard in shards:
         blocks = by_block if alike[0].position.ranges else view.writer.record.layout.sharding.blocks_of(shard)
         able = [by_block[block] for block in blocks if block in by_block]
+        able = [each for each in able if (own := each.position.whole_shards) is None or shard in own]
         if not able:
             return None
         owner = view.owners[shard]
