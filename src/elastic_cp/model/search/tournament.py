@@ -30,8 +30,6 @@ A single trial ends up to half of it below a whole search, so it need only gain 
 ENOUGH = (3, 20)
 """The generations and the trials of a whole search. Above the usual rank they cost more, and are fewer."""
 USUAL_RANK = 32
-LEAST_COST = 1 / 2
-"""Of a trial at a low rank, against the usual one."""
 MANY = 12
 """So many trials side by side are worth the third generation. The first heats then reach further down."""
 WIDE_ROWS = 1 << 15

@@ -18,7 +18,7 @@ from operator import attrgetter
 
 import msgspec
 
-from elastic_cp.model.search.tournament import ENOUGH, KEPT, LEAST_COST, USUAL_RANK
+from elastic_cp.model.search.tournament import ENOUGH, KEPT, USUAL_RANK
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.ports import Member, Party, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
@@ -521,7 +521,7 @@ def is_tiny(record: JobRecord, rows: float) -> bool:
     spec = record.spec
     if spec is None or record.is_changing or spec.grid or spec.owners or spec.smaller_ranks:
         return False
-    return spec.settings.is_poisson and rows * max(spec.settings.rank / USUAL_RANK, LEAST_COST) < TINY_ROWS
+    return spec.settings.is_poisson and rows * max(spec.settings.rank / USUAL_RANK, 1 / 2) < TINY_ROWS
 
 
 def block_count(record: JobRecord, workers: int, rows: int, *, spread_out: bool = False) -> int:
@@ -654,8 +654,7 @@ def _wanted(claim: Claim, most: int, room: int | None) -> int:
 
 def _kept_busy(claim: Claim, most: int, room: int) -> int:
     """By its rows, or by searches that are to end in their fewest generations."""
-    costs = (min(max(rank / USUAL_RANK, LEAST_COST), 1) for rank in claim.record.ranks)
-    searchers = sum(math.ceil(ENOUGH[1] / ENOUGH[0] / cost) for cost in costs)
+    searchers = len(claim.record.ranks) * math.ceil(ENOUGH[1] / ENOUGH[0])
     by_rows = math.ceil(claim.nodes_by_rows)
     busy = min(by_rows, room) if _is_large(claim, most) else max(by_rows, min(searchers, room))
     return min(block_count(claim.record, most, int(claim.rows)), max(SMALLEST_TEAM, busy))
