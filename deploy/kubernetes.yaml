@@ -95,3 +95,59 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 1Gi}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: elastic-cp-gateway
+spec:
+  selector: {app: elastic-cp-gateway}
+  ports:
+    - {name: https, port: 7391}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: elastic-cp-gateway
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: elastic-cp-gateway}
+  template:
+    metadata:
+      labels: {app: elastic-cp-gateway}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        seccompProfile: {type: RuntimeDefault}
+        fsGroup: 7400
+      containers:
+        - name: gateway
+          image: elastic-cp
+          workingDir: /tmp
+          # It has the cluster's certificate, so clients need authority.pem. Or mount your own, and add --certificate.
+          args: [serve, --listen=0.0.0.0, --audit=/dev/stdout]
+          env:
+            - {name: ELASTIC_CP_CLUSTER, value: /etc/elastic-cp/cluster.json}
+          readinessProbe:
+            tcpSocket: {port: 7391}
+          resources:
+            limits: {cpu: "2", memory: 8Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: cluster, mountPath: /etc/elastic-cp/cluster.json, subPath: cluster.json, readOnly: true}
+            - {name: keys, mountPath: /etc/elastic-cp/cluster.keys, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: cluster
+          configMap: {name: elastic-cp}
+        - name: keys
+          secret: {secretName: elastic-cp, defaultMode: 0440}
+        # Uploads and exports pass through it.
+        - name: tmp
+          emptyDir: {}

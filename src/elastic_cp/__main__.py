@@ -6,6 +6,7 @@ import os
 import sys
 
 from elastic_cp.cluster.processes import parent_process
+from elastic_cp.errors import IS_ONLY_THE_CLIENT
 
 
 def main() -> None:
@@ -14,7 +15,9 @@ def main() -> None:
         gc.set_threshold(100_000)  # Imports make many objects, and no garbage.
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Idle threads would spin on the nodes' cores.
     needs_nodes = sys.argv[1:2] == ["fit"] and not any(each.startswith("--cluster") for each in sys.argv)
-    with parent_process.started_early() if needs_nodes else contextlib.nullcontext():
+    with (
+        parent_process.started_early() if needs_nodes and not IS_ONLY_THE_CLIENT else contextlib.nullcontext()
+    ):
         from elastic_cp import cli
 
         try:

@@ -3,6 +3,8 @@
 import os
 import re
 
+IS_ONLY_THE_CLIENT = not os.path.isdir(os.path.join(os.path.dirname(__file__), "tensor", "native"))
+"""The wheel elastic-cp-client has these modules, without the C and without the libraries that nodes need."""
 STALL_TIMEOUT_S = 600.0
 ON_ANY_MACHINE = "on any machine of the cluster"
 """How a job says where it looked for an input that it did not find."""
@@ -34,6 +36,14 @@ class Busy(ElasticError):
     def __init__(self, message: str, retry_after_s: float = 0.0) -> None:
         super().__init__(message)
         self.retry_after_s = retry_after_s
+
+
+def require_whole_package(what: str) -> None:
+    if IS_ONLY_THE_CLIENT:
+        raise InputError(
+            f"{what} needs the whole elastic-cp package, and this is elastic-cp-client; name a gateway with "
+            "--cluster https://HOST:PORT"
+        )
 
 
 def require_local(path: str | os.PathLike[str]) -> None:

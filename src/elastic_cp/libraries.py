@@ -11,6 +11,7 @@ from typing import TypeVar
 import numpy as np
 
 from elastic_cp import native_names
+from elastic_cp.errors import require_whole_package
 
 ArrayT = TypeVar("ArrayT", bound=np.ndarray)
 CACHE_LINE_BYTES = 64
@@ -25,6 +26,7 @@ _NAMES = native_names.by_folder(_PACKAGE)
 @functools.cache
 def load(package: str, name: str) -> ctypes.CDLL:
     """The library built from `<package>/native/<name>/`."""
+    require_whole_package("reading input on this machine")
     spec = importlib.util.find_spec(_NAMES[_PACKAGE / package / "native" / name])
     if spec is None or spec.origin is None:
         raise ImportError(

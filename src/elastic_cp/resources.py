@@ -7,7 +7,6 @@ import gc
 import math
 import os
 import re
-import resource
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -30,6 +29,7 @@ LAUNCHER_BYTES = 150_000_000
 BYTES_A_NODE = 450_000_000
 """With less, a node's buffers leave no room for a large job. So by default fewer nodes are started."""
 LEAST_BYTES = 300_000_000
+_LAPTOP_BYTES = 8 << 30
 _ADDRESSES_AT_REST = 1_000_000_000
 _OWN_CGROUPS = Path("/proc/self/cgroup")
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
@@ -81,18 +81,18 @@ def usual_nodes(memory: int | None = None, bytes_a_node: int = BYTES_A_NODE) -> 
 def node_bytes(nodes: int, memory: int | None = None) -> int:
     """What each of a host's nodes may use, if all its processes may use `memory`."""
     # These count addresses, of which libraries, stacks and untouched room take as many as the data.
-    alone = [max(limit // 4, (limit - _ADDRESSES_AT_REST) // 2) for limit in _ulimits(resource.RLIMIT_AS)]
-    alone += [limit // 2 for limit in _ulimits(resource.RLIMIT_DATA)]
+    alone = [max(limit // 4, (limit - _ADDRESSES_AT_REST) // 2) for limit in _ulimits("AS")]
+    alone += [limit // 2 for limit in _ulimits("DATA")]
     return min([max(1, (_memory_together(memory) - LAUNCHER_BYTES) // nodes), *alone])
 
 
 def limits_addresses() -> bool:
-    return bool(_ulimits(resource.RLIMIT_AS, resource.RLIMIT_DATA))
+    return bool(_ulimits("AS", "DATA"))
 
 
 def memory_bytes(processes: int = 1) -> int:
     """What each of so many processes may use. `ulimit -v` and `-d` hold for each by itself."""
-    return min([_memory_together() // processes, *_ulimits(resource.RLIMIT_AS, resource.RLIMIT_DATA)])
+    return min([_memory_together() // processes, *_ulimits("AS", "DATA")])
 
 
 def _memory_together(given: int | None = None) -> int:
@@ -101,7 +101,8 @@ def _memory_together(given: int | None = None) -> int:
     Past `memory.high` the kernel throttles a job. Linux does not enforce `ulimit -m`, but Slurm sets it to
     a whole job's memory.
     """
-    installed = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    is_told = hasattr(os, "sysconf")
+    installed = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") if is_told else _LAPTOP_BYTES
     of_groups = (limit for where in _MEMORY_LIMITS for (limit,) in _cgroup_limits(*where))
     return min(
         [
@@ -109,7 +110,7 @@ def _memory_together(given: int | None = None) -> int:
             given or installed,
             *of_groups,
             *_inherited_memory_limits(),
-            *_ulimits(resource.RLIMIT_RSS),
+            *_ulimits("RSS"),
         ]
     )
 
@@ -134,8 +135,13 @@ def file_system(folder: Path, table: Path = Path("/proc/self/mounts")) -> str:
     return next((kinds[path] for path in (folder, *folder.parents) if path in kinds), "")
 
 
-def _ulimits(*kinds: int) -> list[int]:
-    return [soft for soft, _ in map(resource.getrlimit, kinds) if soft != resource.RLIM_INFINITY]
+def _ulimits(*kinds: str) -> list[int]:
+    try:
+        import resource
+    except ImportError:  # As on Windows.
+        return []
+    limits = (resource.getrlimit(getattr(resource, f"RLIMIT_{kind}"))[0] for kind in kinds)
+    return [soft for soft in limits if soft != resource.RLIM_INFINITY]
 
 
 def _inherited_memory_limits() -> list[int]:

@@ -12,7 +12,7 @@ import click
 from elastic_cp.cli import commands
 from elastic_cp.cli.arguments import Exit
 from elastic_cp.cli.output import BAD_INPUT, FAILED, STALLED, say, spare_standard_error
-from elastic_cp.errors import ElasticError, InputError, Stalled, require_utf8
+from elastic_cp.errors import ElasticError, InputError, Stalled, require_utf8, require_whole_package
 
 _LISTS = ("--modes", "--key", "--columns", "--missing", "--closed", "--unknown", "--fix", "--by")
 
@@ -21,7 +21,11 @@ def run(words: Sequence[str]) -> None:
     """Runs the command that the words name. Its errors are left to the caller."""
     _refuse_lists_given_twice(list(words))
     with commands.ALL.make_context("elastic-cp", list(words)) as context:
-        commands.ALL.invoke(context)
+        try:
+            commands.ALL.invoke(context)
+        except ImportError:
+            require_whole_package("that")
+            raise
 
 
 def _refuse_lists_given_twice(arguments: list[str]) -> None:
@@ -38,7 +42,7 @@ def _refuse_lists_given_twice(arguments: list[str]) -> None:
 def main() -> None:
     spare_standard_error()
     # As an exception, a request to stop removes half-written results and temporary clusters on its way.
-    for stop in (signal.SIGTERM, signal.SIGHUP):
+    for stop in (own for own in signal.Signals if own.name in ("SIGTERM", "SIGHUP")):
         if signal.getsignal(stop) != signal.SIG_IGN:  # As under nohup.
             signal.signal(stop, lambda number, _: sys.exit(128 + number))
     if isinstance(sys.stdout, io.TextIOWrapper):

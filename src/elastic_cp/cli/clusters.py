@@ -10,7 +10,6 @@ import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.arguments import Argument, Option
 from elastic_cp.cli.output import answer
-from elastic_cp.cluster import local
 from elastic_cp.cluster.config import DEFAULT_GRACE_S, DEFAULT_NODE_PORT, ClusterConfig
 from elastic_cp.errors import InputError
 from elastic_cp.resources import parse_memory
@@ -76,6 +75,8 @@ def up(
 
 def down(folder: Folder) -> None:
     """Stop a local cluster and keep its data."""
+    from elastic_cp.cluster import local
+
     local.down(folder)
     answer(f"{folder}: stopped")
 

@@ -6,7 +6,6 @@ A forked child owns none of its parent's folders.
 """
 
 import contextlib
-import fcntl
 import hashlib
 import os
 import re
@@ -25,6 +24,7 @@ from typing import Self
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import InputError
 
+IS_POSIX = hasattr(os, "getuid")
 FOREIGN_AGE_S = 24 * 3600.0
 """A shared drive may not pass locks between hosts, so another host's folder must also be this old."""
 _NAME = re.compile(r"\.elastic-cp-(?P<host>[0-9a-f]{8})-[0-9a-f]{16}\.partial")
@@ -40,6 +40,13 @@ _inherited: list[object] = []
 def scratch(parent: Path, mode: int = 0o700) -> Iterator[Path]:
     """A new folder in `parent`, with a name that nobody can guess. May raise OSError."""
     parent = parent.absolute()
+    if not IS_POSIX:  # It has no shell to wait, and no lock to show that a folder is abandoned.
+        (folder := parent / _new_name()).mkdir(mode)
+        try:
+            yield folder
+        finally:
+            _remove(folder)
+        return
     _sweep(parent)
     with contextlib.ExitStack() as cleanup:
         while True:
@@ -127,7 +134,9 @@ def turn_at(path: Path) -> Iterator[None]:
     """Waits until nobody else is renaming anything to or from `path`, if the drive has locks."""
     name = _turn_lock(path)
     with contextlib.ExitStack() as cleanup:
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, ImportError):
+            import fcntl
+
             while True:
                 lock = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
                 cleanup.callback(os.close, lock)
@@ -186,6 +195,8 @@ def _remove_own(folder: Path, janitor: Janitor) -> None:
 
 
 def _sweep(parent: Path) -> None:
+    if not IS_POSIX:
+        return
     with contextlib.suppress(OSError):
         for name in filter(None, map(_NAME.fullmatch, os.listdir(parent))):
             with contextlib.suppress(OSError):
@@ -213,10 +224,10 @@ def _is_in_use(folder: Path) -> bool:
 
 
 def _take(lock: int) -> bool | None:
-    """None where the file system has no locks."""
+    """None where the system or the drive has no locks."""
     try:
         return files.try_lock(lock)
-    except OSError:
+    except (OSError, ImportError):
         return None
 
 

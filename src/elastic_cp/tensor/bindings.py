@@ -10,8 +10,9 @@ from collections.abc import Callable
 import numpy as np
 
 from elastic_cp import libraries
-from elastic_cp.errors import InputError
+from elastic_cp.errors import IS_ONLY_THE_CLIENT, InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor import portable
 
 PADDING_BYTES = 8
 MOST_FIELDS = 40
@@ -25,6 +26,8 @@ _HUGE_BYTES = 64 << 20
 
 
 def call(name: str, *arguments: object) -> None:
+    if IS_ONLY_THE_CLIENT and name in portable.FUNCTIONS:
+        return portable.FUNCTIONS[name](*arguments)
     status = libraries.call(libraries.load("tensor", "blocks"), name, *arguments)
     if status == _NO_MEMORY:
         raise MemoryError("out of memory while loading the tensor")

@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp import libraries
+from elastic_cp.errors import IS_ONLY_THE_CLIENT
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
@@ -47,6 +48,23 @@ class RowLookup:
     def _call(self, name: str, *arguments: object) -> None:
         library = libraries.load("tensor", "matching")
         libraries.call(library, name, self._table, len(self._table), *arguments)
+
+
+class _PortableLookup:
+    """It numbers all the labels again for each question."""
+
+    def __init__(self, labels: pa.Array) -> None:
+        self._known = Labels.from_arrow(labels)
+
+    def rows(self, labels: pa.Array) -> Array:
+        return Labels.from_arrow(labels).positions_in(self._known)
+
+
+Lookup = RowLookup | _PortableLookup
+
+
+def lookup_of(labels: pa.Array) -> Lookup:
+    return _PortableLookup(labels) if IS_ONLY_THE_CLIENT else RowLookup(labels)
 
 
 def rows_among(labels: pa.Array, known: pa.Array) -> Array:

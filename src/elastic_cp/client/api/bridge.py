@@ -10,8 +10,6 @@ import threading
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
 
-import uvloop
-
 from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import distance
 
@@ -25,20 +23,25 @@ _CLOSED = "this Cluster has been closed; open it again, and get its jobs with `j
 _FORKED = "this Cluster is the parent process's; a forked process must open one of its own"
 
 
-class _Loop(uvloop.Loop):
-    async def getaddrinfo(self, host: Any, port: Any, **hints: int) -> Any:
-        """Without libuv's threads. Once they have started, every forked child crashes when it exits."""
-        try:
-            return socket.getaddrinfo(host, port, **hints | {"flags": socket.AI_NUMERICHOST})
-        except socket.gaierror:
-            return await asyncio.to_thread(socket.getaddrinfo, host, port, **hints)
+def _new_loop() -> asyncio.AbstractEventLoop:
+    import uvloop  # A gateway's client lacks it.
+
+    class Loop(uvloop.Loop):
+        async def getaddrinfo(self, host: Any, port: Any, **hints: int) -> Any:
+            """Without libuv's threads. Once they have started, every forked child crashes when it exits."""
+            try:
+                return socket.getaddrinfo(host, port, **hints | {"flags": socket.AI_NUMERICHOST})
+            except socket.gaierror:
+                return await asyncio.to_thread(socket.getaddrinfo, host, port, **hints)
+
+    return Loop()
 
 
 class Bridge:
     """An event loop on a thread of its own, so that it also serves notebooks, which run a loop already."""
 
     def __init__(self) -> None:
-        self._loop = _Loop()
+        self._loop = _new_loop()
         distance.measure(self._loop)
         self._thread = threading.Thread(target=self._loop.run_forever, name="elastic-cp", daemon=True)
         self._thread.start()

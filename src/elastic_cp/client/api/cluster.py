@@ -9,6 +9,7 @@ import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from datetime import date, timedelta
 from pathlib import Path
+from types import ModuleType
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 
 import msgspec
@@ -45,10 +46,9 @@ from elastic_cp.client.results.staging_folder import check_destination
 from elastic_cp.client.status import Node, OnStatus, Status, too_few_machines
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
-from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.processes.run_queue import ask_kernel
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError, require_local
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, require_local, require_whole_package
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import backups, datasets, machine_removal, tokens
@@ -91,6 +91,13 @@ async def _members_out(config: ClusterConfig, network: Network) -> list[str]:
     return [] if config.is_local else await members_out(config, network)
 
 
+def _local() -> ModuleType:
+    require_whole_package("a local cluster")
+    from elastic_cp.cluster import local
+
+    return local
+
+
 def _user() -> str:
     try:
         return getpass.getuser()
@@ -109,6 +116,7 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
 
     def __init__(self, path: Location, *, on_stall: OnStall | None = None) -> None:
         require_local(path)
+        require_whole_package("a cluster's folder or file")
         self.config = ClusterConfig.load(Path(path))
         with contextlib.ExitStack() as cleanup:
             bridge, connection = Bridge(), contextlib.AsyncExitStack()
@@ -128,18 +136,18 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
     def up(cls, folder: Location, nodes: int | None = None, *, memory: int | str | None = None) -> Self:
         """Starts a local cluster, or those of its nodes that are dead. It runs until `down`."""
         require_local(folder)
-        local.up(Path(folder), nodes, memory=parse_memory(memory))
+        _local().up(Path(folder), nodes, memory=parse_memory(memory))
         cluster = cls(folder)
         cluster.wait_for_nodes()
         return cluster
 
     def down(self) -> None:
         """Stops a local cluster and keeps its data."""
-        local.down(self.config.path)
+        _local().down(self.config.path)
 
     def wait_for_nodes(self) -> None:
         """Returns once the leader has heard from every running node of a local cluster."""
-        self._run(self._control.wait_for_nodes(len(local.running(self.config.path)), _JOIN_TIMEOUT_S))
+        self._run(self._control.wait_for_nodes(len(_local().running(self.config.path)), _JOIN_TIMEOUT_S))
 
     def wait_for_ledger(self, stall_timeout: float) -> None:
         """Raises Stalled if it does not answer in that time."""

@@ -31,7 +31,7 @@ from elastic_cp.client.results.staging_folder import check_destination, replacin
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.table_files import check_table_file
 from elastic_cp.client.scratch import DRAFT, working_folder
-from elastic_cp.errors import STALL_TIMEOUT_S, InputError
+from elastic_cp.errors import STALL_TIMEOUT_S, InputError, require_whole_package
 from elastic_cp.protocol.core.datasets import PREFIX, checked_name
 
 if typing.TYPE_CHECKING:
@@ -143,6 +143,8 @@ def forwarded(mark: str | None = None) -> Callable[[Callable[P, T]], Callable[P,
             if wire.is_address(cluster):
                 cluster = GatewayCluster(object, str(cluster), None)
             if not isinstance(cluster, GatewayCluster):
+                if inputs:
+                    require_whole_package("reading input on this machine")
                 return function(*args, **kwargs)
             if not inputs:
                 kwargs["cluster"] = None

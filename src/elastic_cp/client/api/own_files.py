@@ -13,7 +13,6 @@ from typing import Any
 
 from elastic_cp import objects
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.network import addresses, sockets
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
@@ -122,6 +121,8 @@ class Comparison:
 
     def _own_among(self, machines: set[str]) -> list[str]:
         nodes = [node.member for node in self._run(self._control.nodes())] if machines else []
+        from elastic_cp.cluster.network import addresses, sockets  # A gateway's client cannot import them.
+
         mine = (node for node in nodes if addresses.is_mine(sockets.split_address(node.address)[0]))
         return sorted(machines.intersection(node.machine for node in mine))
 

@@ -15,8 +15,7 @@ from elastic_cp.client.results.held import HeldFolder
 from elastic_cp.client.results.staging_folder import check_destination, nearest_folder
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import OnStatus
-from elastic_cp.cluster import local
-from elastic_cp.errors import ON_ANY_MACHINE, STALL_TIMEOUT_S, ElasticError, InputError
+from elastic_cp.errors import ON_ANY_MACHINE, STALL_TIMEOUT_S, ElasticError, InputError, require_whole_package
 from elastic_cp.resources import parse_memory, work_folder
 
 if TYPE_CHECKING:
@@ -77,6 +76,9 @@ def fit(
 
         starting = None
         if cluster is None:
+            require_whole_package("a fit on this machine")
+            from elastic_cp.cluster import local
+
             beside = None if objects.is_url(out) else nearest_folder(Path(out))
             work = Path(work_dir) if work_dir is not None else work_folder(beside)
             work = stack.enter_context(working_folder(work))

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from elastic_cp import libraries
+from elastic_cp.errors import IS_ONLY_THE_CLIENT
 from elastic_cp.model.block import Array
 
 TELLING = 10
@@ -154,7 +155,26 @@ def _of_a_class(squares: Array, freedom: Array, sizes: Array, powers: Array) -> 
     found = np.zeros((len(powers), 3))
     found[:, 0] = (ordered[:, 0] + part * (ordered[:, -1] - ordered[:, 0])).clip(0)
     for own, out in zip(shapes, found, strict=True):
-        library = libraries.load("client", "dispersion")
-        libraries.call(library, "dispersion_fit", squares, freedom, most, own, len(own), out)
+        (portable_fit if IS_ONLY_THE_CLIENT else native_fit)(squares, freedom, most, own, out)
     best = np.flatnonzero(found[:, 1] <= found[:, 1].min() + 1)[-1]
     return least, found[best, 0], powers[best], max(found[best, 2], 1)
+
+
+def native_fit(squares: Array, freedom: Array, most: Array, shapes: Array, found: Array) -> None:
+    library = libraries.load("client", "dispersion")
+    libraries.call(library, "dispersion_fit", squares, freedom, most, shapes, len(shapes), found)
+
+
+def portable_fit(squares: Array, freedom: Array, most: Array, shapes: Array, found: Array) -> None:
+    """As dispersion.c, for the client, which has no C."""
+    excess = found[0]
+    for _ in range(12):
+        dispersion = 1 + excess * shapes
+        is_kept = squares <= most * dispersion
+        weights = is_kept * freedom * shapes / dispersion**2
+        last, excess = excess, max(weights @ (squares - 1), 0) / (1e-30 + weights @ shapes)
+        if abs(excess - last) <= 1e-6 * excess:
+            break
+    dispersion = 1 + excess * shapes
+    misfit = (np.minimum(squares / dispersion, most) + np.log(dispersion)) @ freedom
+    found[:] = excess, misfit, is_kept @ freedom

@@ -17,7 +17,7 @@ from elastic_cp.client.api.machines import Machine
 from elastic_cp.client.pages.html_pages import Curve, fit_curve
 from elastic_cp.client.results.summary import Event, without_paths
 from elastic_cp.client.status import Node, Status
-from elastic_cp.client.time_left import TimeLeft
+from elastic_cp.client.time_left import FitPace, TimeLeft
 from elastic_cp.client.wording import in_natural_order
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.core.dataset_states import DatasetState
@@ -58,16 +58,20 @@ class Snapshot:
     notes: Sequence[str] = ()
     """What needs the operator, as `status` says it."""
     deleted: Sequence[Timing] = ()
+    own_estimates: Mapping[str, float | None] = field(default_factory=dict)
+    """By job, the seconds left by its own pace."""
 
     @property
     def fits_left(self) -> dict[str, float]:
-        """By job, the seconds until it has been fitted for as long as the latest like it."""
+        """By job, the seconds left, by the latest like it or else by its own pace, within any time limit."""
         earlier, left = [job for job in reversed(self.jobs) if job.state == "converged"], {}
         for job in (job for job in self.jobs if job.state == "running"):
             took_s = next((each.fit_seconds for each in earlier if _are_alike(job, each)), None)
             took_s = took_s or next((own.seconds for own in self.deleted[::-1] if _was_alike(job, own)), None)
-            if took_s and job.fit_seconds is not None and took_s > job.fit_seconds:
-                left[job.job] = took_s - job.fit_seconds
+            spent_s = job.fit_seconds or 0.0
+            left_s = took_s - spent_s if took_s and took_s > spent_s else self.own_estimates.get(job.job)
+            if left_s is not None and job.fit_seconds is not None:
+                left[job.job] = min(left_s, max((job.time_limit or math.inf) - spent_s, 0.0))
         return left
 
     @property
@@ -97,8 +101,10 @@ class Snapshot:
         return sorted(queued, key=lambda job: job.queue_place or len(queued))
 
 
-def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) -> Snapshot:
-    """`paces` is kept from one snapshot to the next."""
+def take_snapshot(
+    cluster: Cluster, paces: dict[str, TimeLeft] | None = None, fit_paces: dict[str, FitPace] | None = None
+) -> Snapshot:
+    """The paces are kept from one snapshot to the next."""
     jobs: list[Status] = []
     details, nodes, machines, datasets, trouble = [], [], [], [], None
     left: dict[str, float | None] = {}
@@ -124,7 +130,8 @@ def take_snapshot(cluster: Cluster, paces: dict[str, TimeLeft] | None = None) ->
         deleted = cluster.timings() if any(job.state == "running" for job in jobs) else []
     except ElasticError as error:
         trouble = str(error)
-    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left, notes, deleted)
+    own = _own_estimates(jobs, sum(node.alive for node in nodes), {} if fit_paces is None else fit_paces)
+    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left, notes, deleted, own)
 
 
 def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[str, float | None]:
@@ -135,6 +142,13 @@ def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[st
         id: paces.setdefault(id, TimeLeft()).seconds((job.phase, job.state, job.epoch), job.phase_done, now_s)
         for id, job in unended.items()
     }
+
+
+def _own_estimates(jobs: Sequence[Status], nodes: int, paces: dict[str, FitPace]) -> dict[str, float | None]:
+    running = {job.job: job for job in jobs if job.state == "running" and not job.change}
+    for id in paces.keys() - running:
+        del paces[id]
+    return {id: paces.setdefault(id, FitPace()).seconds(job, nodes) for id, job in running.items()}
 
 
 def _are_alike(one: Status, other: Status) -> bool:
@@ -171,12 +185,14 @@ class Snapshots:
     """One is shared by all viewers, so that their number does not load the ledger."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self._cluster, self._paces = cluster, dict[str, TimeLeft]()
+        self._cluster, self._paces = cluster, (dict[str, TimeLeft](), dict[str, FitPace]())
         self._latest: asyncio.Future[Snapshot] | None = None
 
     async def latest(self) -> Snapshot:
         if self._latest is None or (self._latest.done() and not _is_fresh(self._latest)):
-            self._latest = asyncio.ensure_future(asyncio.to_thread(take_snapshot, self._cluster, self._paces))
+            self._latest = asyncio.ensure_future(
+                asyncio.to_thread(take_snapshot, self._cluster, *self._paces)
+            )
         try:
             return await asyncio.wait_for(asyncio.shield(self._latest), ANSWER_WITHIN_S)
         except TimeoutError:

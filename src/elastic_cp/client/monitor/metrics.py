@@ -67,7 +67,9 @@ def of_resources(
     left = [({"job_id": job}, seconds) for job, seconds in seconds_left.items()]
     lines = _gauge("job_step_left_seconds", "The time left in the step under way, at its pace so far.", left)
     left = [({"job_id": job}, seconds) for job, seconds in fits_left.items()]
-    lines += _gauge("job_left_seconds", "The time left in the fit, going by the latest like it.", left)
+    lines += _gauge(
+        "job_left_seconds", "The time left in the fit, by the latest like it or its own pace.", left
+    )
     for name, (meaning, of_machine) in _MACHINE_GAUGES.items():
         samples = [({"machine": own.name, "zone": own.zone or ""}, of_machine(own)) for own in machines]
         lines += _gauge(name, meaning, samples)

@@ -29,7 +29,7 @@ from elastic_cp.tensor.input.columns.cells import BadCell
 from elastic_cp.tensor.input.columns.timestamps import local_seconds, time_labels
 from elastic_cp.tensor.input.formats.parquet_types import of_extension
 from elastic_cp.tensor.labelling.spellings import as_read, without_idle_zeros
-from elastic_cp.tensor.lookup import ABSENT, RowLookup
+from elastic_cp.tensor.lookup import ABSENT, Lookup, lookup_of
 from elastic_cp.tensor.source import InputOptions
 
 LARGE_BYTES = 1 << 28
@@ -46,7 +46,7 @@ class RowsByLabel:
     def __init__(self, mode: str, factor: Factor, options: InputOptions) -> None:
         self._mode, self._factor, self._options = mode, factor, options
         self._label_type, self._was_asked = factor.label_type, False
-        self._lookup: RowLookup | _Scan = _Scan(factor)
+        self._lookup: Lookup | _Scan = _Scan(factor)
         self._matrix: Array | None = None
         self._filled_groups: set[int] = set()
         self._keeping = threading.Lock()
@@ -55,7 +55,7 @@ class RowsByLabel:
         """Some of the factor's rows, and each cell's place among them or ABSENT."""
         with self._keeping:
             if isinstance(self._lookup, _Scan) and (self._was_asked or self._factor.nbytes <= LARGE_BYTES):
-                self._lookup = RowLookup(_comparable(self._factor.labels()))
+                self._lookup = lookup_of(_comparable(self._factor.labels()))
                 if self._factor.nbytes <= max(LARGE_BYTES, resources.memory_bytes() // 4):
                     self._matrix = self._factor.empty_matrix()
             self._was_asked = True
@@ -147,7 +147,7 @@ class _Scan:
         if not len(labels):
             return np.empty(0, np.int64)
         coded = labels.dictionary_encode()
-        asked, found = RowLookup(coded.dictionary), np.full(len(coded.dictionary), ABSENT)
+        asked, found = lookup_of(coded.dictionary), np.full(len(coded.dictionary), ABSENT)
 
         def match(first_row: int, own: pa.Array) -> None:
             places = asked.rows(_comparable(own))

@@ -12,7 +12,7 @@ from pathlib import Path
 from elastic_cp import objects
 from elastic_cp.client.results import layout, remote
 from elastic_cp.client.results.synced import write_synced
-from elastic_cp.client.scratch import DRAFT, note_place, scratch, set_aside, turn_at
+from elastic_cp.client.scratch import DRAFT, IS_POSIX, note_place, scratch, set_aside, turn_at
 from elastic_cp.cluster.storage import files
 from elastic_cp.errors import ElasticError, InputError, require_local, require_utf8
 
@@ -47,7 +47,7 @@ def nearest_folder(path: Path) -> Path:
 def _check_replaceable(folder: Path, overwrite: bool) -> None:
     if not folder.is_dir():
         raise InputError(f"{folder} is a file; choose another place for the result")
-    if folder.is_mount() or folder.samefile(Path.cwd()):
+    if os.path.ismount(folder) or folder.samefile(Path.cwd()):
         raise InputError(f"{folder} cannot be replaced as a whole; name a new folder inside it")
     if not any(folder.iterdir()):
         return
@@ -58,7 +58,7 @@ def _check_replaceable(folder: Path, overwrite: bool) -> None:
     if stranger := next(layout.strangers(folder, stamp), None):
         name = stranger.relative_to(folder)
         raise InputError(f"{folder} also holds {name}, which overwriting would delete; move it first")
-    for inner in (each for each in (folder, *folder.rglob("*")) if each.is_dir()):
+    for inner in (each for each in (folder, *folder.rglob("*")) if IS_POSIX and each.is_dir()):
         if not (os.access(inner, os.R_OK | os.W_OK | os.X_OK) or inner.stat().st_uid == os.geteuid()):
             raise InputError(
                 f"{folder} cannot be replaced: no permission to delete what {inner} holds; have its owner do "
@@ -112,6 +112,8 @@ def _staged(folder: Path, overwrite: bool, replaces: bytes | None) -> Iterator[P
                 _require(replaces, folder, folder)
                 if is_replaced := overwrite and folder.exists():
                     _require(replaces, set_aside(folder, staging), folder)  # The drive may have no locks.
+                if not IS_POSIX and folder.exists():
+                    folder.rmdir()
                 draft.rename(folder)  # It replaces only an empty folder, so of two racing exports one fails.
             _sync(folder.parent)
     except OSError as error:
@@ -138,6 +140,8 @@ def _require(summary: bytes | None, found: Path, place: Path) -> None:
 
 def _keep_access(old: Path, new: Path, *, with_owner: bool = False) -> None:
     """What replaces a file or a folder is open to the same group, with the same mode and access lists."""
+    if not IS_POSIX:
+        return
     with suppress(FileNotFoundError):
         before = old.stat()
         mode = stat.S_IMODE(before.st_mode) | (stat.S_IRWXU if new.is_dir() else 0)
@@ -197,6 +201,8 @@ def check_file(path: Path, replaces: Callable[[Path], bool], kind: str) -> None:
 
 
 def _sync(path: Path) -> None:
+    if not IS_POSIX:  # Windows syncs only what is open for writing, as each file of a draft was.
+        return
     try:
         files.sync(path)
     except OSError as error:

@@ -14,7 +14,6 @@ A node never touches another folder that is put at its folder's path, such as a 
 import asyncio
 import contextlib
 import errno
-import fcntl
 import os
 import shutil
 import threading
@@ -63,7 +62,7 @@ def occupant(folder: Path) -> Member | None:
     """The node that runs in the folder now."""
     try:
         with open(folder / "lock", "rb") as lock:
-            if files.try_lock(lock.fileno(), fcntl.LOCK_SH):
+            if files.try_lock(lock.fileno(), is_shared=True):
                 return None
             return msgspec.json.decode(lock.read(), type=Member)
     except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):

@@ -1,7 +1,6 @@
 """Private folders, durable files and locks, as blocking calls."""
 
 import errno
-import fcntl
 import os
 import tempfile
 from pathlib import Path
@@ -58,10 +57,12 @@ def open_lock(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
 
 
-def try_lock(descriptor: int, mode: int = fcntl.LOCK_EX) -> bool:
+def try_lock(descriptor: int, *, is_shared: bool = False) -> bool:
     """The lock lasts until the descriptor is closed or the process ends, however it ends."""
+    import fcntl  # A gateway's client may lack it.
+
     try:
-        fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
     return True

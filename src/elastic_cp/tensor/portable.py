@@ -1,0 +1,80 @@
+"""The few functions of `native/blocks` that reading a result needs, for the client, which has no C.
+
+Each takes the arguments of its namesake, and tests hold the two to the same answers.
+"""
+
+import ctypes
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.model.block import Array
+
+FUNCTIONS: dict[str, Callable[..., None]] = {}
+_FIRST_HOUR = 72
+"""1970 began on a Thursday."""
+
+
+def _portable(function: Callable[..., None]) -> Callable[..., None]:
+    FUNCTIONS[function.__name__] = function
+    return function
+
+
+def _as_arrow(labels: Any) -> pa.Array:
+    """Of `Labels.pointer`."""
+    native, values, text = labels.keeps
+    buffers = [None, *map(pa.py_buffer, [values] if text is None else [values, text])]
+    return pa.Array.from_buffers(pa.int64() if text is None else pa.large_binary(), native.count, buffers)
+
+
+def _bytes_at(address: int, offsets: Array) -> Array:
+    """From the first offset to the last."""
+    return np.frombuffer(ctypes.string_at(address + int(offsets[0]), int(offsets[-1] - offsets[0])), np.int8)
+
+
+@_portable
+def labels_encode(labels: Any, codes: Array, firsts: Array, distinct: Array) -> None:
+    codes[:] = _as_arrow(labels).dictionary_encode().indices
+    distinct[0] = len(found := np.unique(codes, return_index=True)[1])
+    firsts[: len(found)] = found
+
+
+@_portable
+def labels_find_offsets(labels: Any, chosen: Array, _: int, offsets: Array) -> None:
+    lengths = np.diff(labels.keeps[1])
+    if ((chosen < 0) | (chosen >= len(lengths))).any():
+        raise ValueError("a position is out of range")
+    offsets[0], offsets[1:] = 0, np.cumsum(lengths[chosen])
+
+
+@_portable
+def labels_take(labels: Any, chosen: Array, _: int, offsets: Array, text: Array) -> None:
+    _native, starts, whole = labels.keeps
+    text[:] = whole[np.arange(len(text)) + np.repeat(starts[chosen] - offsets[:-1], np.diff(offsets))]
+
+
+@_portable
+def columns_length_range(offsets: Array, _: int, ends: Array) -> None:
+    ends[:] = np.diff(offsets).min(), np.diff(offsets).max()
+
+
+@_portable
+def columns_find_ends(offsets: Array, address: int, _: int, firsts: Array, lasts: Array) -> None:
+    text, places, is_filled = _bytes_at(address, offsets), offsets - offsets[0], np.diff(offsets) > 0
+    firsts[:] = lasts[:] = 0
+    firsts[is_filled], lasts[is_filled] = text[places[:-1][is_filled]], text[places[1:][is_filled] - 1]
+
+
+@_portable
+def columns_hours_of_week(seconds: Array, _: int, hours: Array) -> None:
+    hours[:] = (seconds // 3600 + _FIRST_HOUR) % 168
+
+
+@_portable
+def styles_scan(offsets: Array, address: int, _: int, lengths: Array | None, stops: Array) -> None:
+    """Only as `is_bare` calls it."""
+    assert lengths is None
+    text = _bytes_at(address, offsets)
+    stops[0] = ((text <= ord(" ")) | np.isin(text, list(b".,+"))).any()
