@@ -65,6 +65,8 @@ class Fit:
             self._layout = self._assignment.layout if self._assignment else self._stored
         is_put_off = self._has_loaded or self._must_search or reassigning.is_put_off(view, self._stored)
         was_weighed = bool(self._assignment) or not is_put_off
+        if self._must_search and not self._assignment and reassigning.keeps_failing(view):
+            await copies.store_those_in_memory(view, self._stored)
         pacing = Pacing(view, self._layout, was_weighed=was_weighed)
         await first(self._search_and_train(pacing), self._tend_blocks(on_running))
 

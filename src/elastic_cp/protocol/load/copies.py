@@ -92,6 +92,13 @@ async def places(view: View, layout: Layout, *, will_reassign: bool = True) -> l
     return view.blocks
 
 
+async def store_those_in_memory(view: View, layout: Layout) -> None:
+    """Before any other work, while failures keep coming. Beside it no copy would be made between two."""
+    if not room.building_in_turn(view, layout.memory):
+        is_new = layout.epoch == view.epoch.number
+        await _store(view, (b for b, node in enumerate(view.blocks) if is_new or b in view.opened[node].blocks))
+
+
 async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) -> None:
     """Has each placed block in its node's memory: from a copy, or else from the input.
 
