@@ -105,8 +105,7 @@ def is_put_off(view: View, layout: Layout) -> bool:
         return False
     if any(opened.ranges for opened in view.opened.values()):
         lately, earlier = _failures_within(view, 1.5 * CALM_S), _failures_within(view, 4 * CALM_S)
-        are_kept = layout.grid.in_hash_order or len(copies.stored_on(view)) == layout.grid.blocks
-        return are_kept and lately > 0 and earlier - lately > 1
+        return copies.are_all_stored(view) and lately > 0 and earlier - lately > 1
     return keeps_failing(view) or (bool(_periods(view)) and _failures_within(view, CALM_S) > 0)
 
 

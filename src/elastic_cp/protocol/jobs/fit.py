@@ -66,9 +66,19 @@ class Fit:
         is_put_off = self._has_loaded or self._must_search or reassigning.is_put_off(view, self._stored)
         was_weighed = bool(self._assignment) or not is_put_off
         if self._must_search and not self._assignment and reassigning.keeps_failing(view):
-            await copies.store_those_in_memory(view, self._stored)
+            await self._store_first()
         pacing = Pacing(view, self._layout, was_weighed=was_weighed)
         await first(self._search_and_train(pacing), self._tend_blocks(on_running))
+
+    async def _store_first(self) -> None:
+        """Beside a search, blocks would be built again and stored more slowly than they are lost."""
+        view, blocks = self._view, range(self._stored.grid.blocks)
+        if copies.are_all_stored(view) or room.building_in_turn(view, self._stored.memory):
+            return
+        if not self._has_loaded:
+            await copies.store(view, filter(self._is_in_memory, blocks))
+            await self._bring_back()
+        await copies.store(view, blocks)
 
     async def _search_and_train(self, pacing: Pacing) -> None:
         """The owners need what a search finds. Neither they nor a search with room wait for lost blocks."""
@@ -106,6 +116,8 @@ class Fit:
         await asyncio.Future()
 
     async def _bring_back(self) -> None:
+        if self._has_brought_back:
+            return
         if self._assignment:
             await reassigning.hand_out(self._view, self._assignment)
         elif not self._has_loaded:

@@ -92,11 +92,10 @@ async def places(view: View, layout: Layout, *, will_reassign: bool = True) -> l
     return view.blocks
 
 
-async def store_those_in_memory(view: View, layout: Layout) -> None:
-    """Before any other work, while failures keep coming. Beside it no copy would be made between two."""
-    if not room.building_in_turn(view, layout.memory):
-        is_new = layout.epoch == view.epoch.number
-        await _store(view, (b for b, node in enumerate(view.blocks) if is_new or b in view.opened[node].blocks))
+def are_all_stored(view: View) -> bool:
+    """On live nodes. A dataset's tiles are its blocks' copies."""
+    grid = _layout(view).grid
+    return grid.in_hash_order or len(stored_on(view)) == grid.blocks
 
 
 async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) -> None:
@@ -143,7 +142,7 @@ async def bring_back(view: View, layout: Layout, skipped: Collection[int] = ()) 
         await fetch(node for node in changing if node not in builders)
         fetched.set()
         if _has_failed(view) and not room.building_in_turn(view, layout.memory):
-            await _store(view, [block for block, node in enumerate(view.blocks) if block in wanted[node]])
+            await store(view, [block for block, node in enumerate(view.blocks) if block in wanted[node]])
         await asyncio.Event().wait()
 
     # The survivors have time for it, and another failure then need not cost another reading.
@@ -185,7 +184,7 @@ async def copy_blocks(view: View, layout: Layout, saving: Saving | None = None) 
         return
     if not has_failed:
         await _until_copies_pay(view, is_assigned=bool(saving))
-    await _store(view, range(layout.grid.blocks), saving)
+    await store(view, range(layout.grid.blocks), saving)
     if has_failed:
         await view.each(loaders, lambda _: m.EndLoading(view.epoch))
     if not layout.loaded:
@@ -236,7 +235,7 @@ def stored_on(view: View) -> dict[int, list[Member]]:
     return {block: of[block] for block in blocks if all(of[file] for file in _files(view, folder, block))}
 
 
-async def _store(view: View, blocks: Iterable[int], saving: Saving | None = None) -> None:
+async def store(view: View, blocks: Iterable[int], saving: Saving | None = None) -> None:
     """Those of the blocks that have no copy. Each is entered in the ledger without waiting for the rest."""
     layout, stored = _layout(view), stored_on(view)
     if layout.grid.in_hash_order:
