@@ -41,6 +41,26 @@ def test_bulk_is_not_copied():
     assert np.shares_memory(codec.loads(data, Parcel).extra, np.frombuffer(data, np.uint8))
 
 
+@pytest.mark.parametrize(
+    ("array", "stored_bytes"),
+    [
+        (np.arange(5000) * 16, 24),
+        (2**63 - 1 - np.arange(5000) * 2**62, 24),
+        (np.r_[:4999, 7], 40_000),
+        (np.arange(5000.0) % 256, 5000),
+        (np.arange(5000.0) * 2**19, 20_000),
+        *((np.r_[np.ones(4999), last], 40_000) for last in (0.5, -0.0, -1, 2.0**32, np.nan, np.inf)),
+    ],
+)
+def test_stored_offsets_and_counts_are_compact_and_come_back_to_the_bit(array, stored_bytes):
+    parts = codec.buffers(array, compact=True)
+    found = codec.loads(data := b"".join(parts), np.ndarray, compact=True)
+    assert (len(parts[-1]), found.dtype, found.tobytes()) == (stored_bytes, array.dtype, array.tobytes())
+    if stored_bytes < array.nbytes:  # A peer could otherwise have a few bytes fill the memory.
+        with pytest.raises(ValueError, match="impossible"):
+            codec.loads(data, np.ndarray)
+
+
 def test_numpy_scalars_become_numbers():
     assert codec.loads(codec.dumps([np.int64(3), np.float32(0.5), np.True_]), list) == [3, 0.5, True]
 

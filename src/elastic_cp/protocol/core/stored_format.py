@@ -25,7 +25,7 @@ LAST_STEP = 10**10 - 1
 
 
 def pack(value: object) -> Array:
-    plain, compressor = codec.buffers(value), pa.Codec("zstd", 1)
+    plain, compressor = codec.buffers(value, compact=True), pa.Codec("zstd", 1)
     packed = [HEADER.pack(MAGIC, FORMAT, sum(map(len, plain)))]
     for part in plain:
         packed += (
@@ -39,11 +39,11 @@ def unpack(data: Array, kind: type[T]) -> T:
     if magic != MAGIC or not 1 <= number <= FORMAT:
         raise ElasticError(f"a stored file has format {number}; this release reads format {FORMAT}")
     plain = pa.Codec("zstd").decompress(data.data[HEADER.size :], size, asbytes=True)
-    value: T = codec.loads(plain, kind)
+    value: T = codec.loads(plain, kind, compact=True)
     return value
 
 
-def as_array(data: bytes) -> Array:
+def as_array(data: bytes | memoryview) -> Array:
     """Bulk data travels as arrays, which the transport does not copy."""
     return np.frombuffer(data, np.uint8)
 
