@@ -26,7 +26,7 @@ from elastic_cp.protocol.load import sums
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
-from elastic_cp.tensor.blocks.builder import Built, content_hash
+from elastic_cp.tensor.blocks.builder import Built
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.labelling.dictionary import Dictionary, common_labels, merge_offers
 from elastic_cp.tensor.layout.grid import Sharding
@@ -193,10 +193,8 @@ class Labeller:
 
             def finish() -> tuple[Built, int]:
                 with draft.whole() as builder:
-                    built = builder.finish(own, sharding)
-                return replace(built, block=unobserved.applied_to(index, built.block)), content_hash(
-                    built.block
-                )
+                    built, hashed = builder.finish(own, sharding), builder.content_hash(expected.get(index))
+                return replace(built, block=unobserved.applied_to(index, built.block)), hashed
 
             built, hashed = await session.threads.compute(finish)
             # Checked before the block is held, since the next epoch takes over whatever is.

@@ -160,6 +160,16 @@ class BlockBuilder:
             has_two_times = users.has_two_times(opened.block, self._form.schema)
             return Built(opened.block, opened.totals, opened.tally, _extent(opened), has_two_times)
 
+    def content_hash(self, expected: int | None) -> int:
+        """Of the finished block. A dataset's files cannot change, so there it passes over the entries.
+
+        Earlier releases hashed those too, and one of them may have noted what is `expected`.
+        """
+        with self._lock:
+            block = self._open().block
+        hashed = content_hash(block, has_entries=not self._form.grid.in_hash_order)
+        return hashed if expected in (None, hashed) else content_hash(block)
+
     def _rows_in(self, layer: list[Labels], seen: Labels, mode: int) -> Array | None:
         """The rows of the labels seen, or None if they are the whole layer."""
         ends = np.cumsum([0, *map(len, layer)]).tolist()
@@ -197,11 +207,11 @@ class BlockBuilder:
         self._lanes.close()
 
 
-def content_hash(block: Block) -> int:
+def content_hash(block: Block, *, has_entries: bool = True) -> int:
     """Tells a block from any other. Ledgers keep it, so it must not change between releases."""
     shape = [*block.sizes, block.slice_mode, block.indices.itemsize, block.values.itemsize]
     digest = xxhash.xxh3_64()
-    for array in (np.array(shape, np.int64), block.starts, block.indices, block.values):
+    for array in (np.array(shape, np.int64), block.starts, *[block.indices, block.values] * has_entries):
         for piece in pieces_of(array):
             digest.update(piece.ravel().data)
     return digest.intdigest()
