@@ -33,7 +33,10 @@ def test_random_tensors_match_the_reference(any_width, seed):
 def test_single_events_are_counted_in_slices_of_any_length(any_width, sizes):
     """The last sizes leave a row's word only a few bits for its slice."""
     rng = np.random.default_rng(0)
-    lengths = [*range(1, 35), 47, 48, 49, 100, 128, 129, 256, 257, 300, 513, 700, 1024, 1025]
+    lengths = [
+        *range(1, 35),
+        *(edge + more for edge in (48, 64, 96, 128, 192, 256, 384, 512, 768, 1024) for more in (0, 1)),
+    ]
     riders = rng.permutation(np.repeat(np.arange(len(lengths)), lengths))
     cells = rng.integers(0, sizes, (len(riders), len(sizes)))
     cells[::3, :-1] = cells[0, :-1]

@@ -17,7 +17,7 @@ from elastic_cp.tensor.tiles.tile import Tile, fill_columns, placed_words
 
 HASHES = 1 << 32
 """Ranges are of the hashes' upper 32 bits."""
-_SPARE_PLACES = 32
+_SPARE_PLACES = 128
 """Vectors may write so many beyond a list."""
 
 

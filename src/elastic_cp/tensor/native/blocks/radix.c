@@ -62,7 +62,7 @@ INLINE void move_by_rank(const uint64_t *from, uint64_t *to, int count, int word
 /* Sorts 32 bits for each key: its digit, and its position. Returns whether that has sorted the `whole` words. */
 INLINE bool move_by_network(const uint64_t *from, uint64_t *restrict to, int count, int words, int word, int shift,
                             int bits, uint64_t whole) {
-    uint32_t digits[WIDE_SORTED + WIDE_LANES] __attribute__((aligned(64))), positions = low_bits(32 - bits);
+    uint32_t digits[WIDE_SORTED + WIDE_SORT_SPARE] __attribute__((aligned(64))), positions = low_bits(32 - bits);
     if (count < 1) return true;
     for (int i = 0; i < count; i++) digits[i] = (uint32_t)(from[(int64_t)i * words + word] >> shift) << (32 - bits) | i;
     wide_sort(digits, count, digits);

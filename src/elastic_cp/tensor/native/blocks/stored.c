@@ -262,7 +262,7 @@ VECTORISED Status stored_hashes(const Ranges *ranges, const uint64_t *placed, in
 
 /* False also where there is no quick way to tell. */
 INLINE bool are_distinct(const uint32_t *numbers, int64_t count) {
-    uint32_t sorted[WIDE_SORTED], ties = 0;
+    uint32_t sorted[WIDE_SORTED + WIDE_SORT_SPARE], ties = 0;
     if (!vector_bits || count > WIDE_SORTED) return false;
     wide_sort(numbers, count, sorted);
     for (int i = 1; i < count; i++) ties |= sorted[i - 1] == sorted[i];
@@ -270,7 +270,7 @@ INLINE bool are_distinct(const uint32_t *numbers, int64_t count) {
 }
 
 /* Lists each row that equals an earlier one of its slice in all `columns`, with the first such row.
- * `marks` has room for eight times the longest slice, and `hashes` for the rows and WIDE_PAIR more. */
+ * `marks` has room for eight times the longest slice, and `hashes` for the rows and WIDE_SORT_SPARE more. */
 VECTORISED Status stored_find_equals(const uint32_t *lengths, int64_t slices, int64_t rows, const uint64_t *const *columns,
                                      int64_t width, uint32_t *marks, uint32_t *restrict hashes, int64_t (*pairs)[2],
                                      int64_t *found) {

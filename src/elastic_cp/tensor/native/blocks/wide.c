@@ -152,6 +152,26 @@ AVX2 void wide_look_up_few(const uint32_t *table, int size, const uint32_t *code
     }
 }
 
+AVX2 int wide_spread_three(const uint32_t *keys, const uint32_t *shifts, const uint32_t *masks, int count, uint16_t *fields) {
+    typedef uint32_t __attribute__((vector_size(32), aligned(4), may_alias)) Eight;
+    Eight by[3], of[3];
+    for (int f = 0; f < 3; f++) by[f] = (Eight){0} + shifts[f], of[f] = (Eight){0} + masks[f];
+    __m256i closed = _mm256_broadcastsi128_si256((__m128i)(__v16qi){0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 12, 13});
+    int i = 0;
+    for (; i + 8 < count; i += 8, fields += 24) { /* It writes two fields too many. */
+        Eight some = *(const Eight *)(keys + i), last = some >> by[2] & of[2];
+        Eight both = (some >> by[0] & of[0]) | (some >> by[1] & of[1]) << 16;
+        __m256i early = _mm256_shuffle_epi8(_mm256_unpacklo_epi32((__m256i)both, (__m256i)last), closed);
+        __m256i late = _mm256_shuffle_epi8(_mm256_unpackhi_epi32((__m256i)both, (__m256i)last), closed);
+        __builtin_prefetch(fields + 1024, 1);
+        _mm_storeu_si128((void *)fields, _mm256_castsi256_si128(early));
+        _mm_storeu_si128((void *)(fields + 6), _mm256_castsi256_si128(late));
+        _mm_storeu_si128((void *)(fields + 12), _mm256_extracti128_si256(early, 1));
+        _mm_storeu_si128((void *)(fields + 18), _mm256_extracti128_si256(late, 1));
+    }
+    return i;
+}
+
 AVX2 bool wide_join_digits(const uint64_t (*letters)[STRIP], const uint64_t *masks, int count, uint64_t *joined,
                            uint64_t *kinds) {
     enum { D = 1, U = UPPER_LETTER, L = LOWER_LETTER, ALL = D | U | L };
@@ -175,13 +195,17 @@ AVX2 bool wide_join_digits(const uint64_t (*letters)[STRIP], const uint64_t *mas
     return true;
 }
 
+enum { MOST_ROWS = 32 /* of a table that network.h sorts */ };
+
 #define LANES 16
+#define FOUR(of, at) _mm512_extracti32x4_epi32((__m512i)(of), at)
 #define TARGET AVX512
 #define NAMED(name) name##_by_16
 #define EACH(operation, a, b) (Numbers) _mm512_##operation##_epu32((__m512i)(a), (__m512i)(b))
 #include "network.h"
 
 #define LANES 8
+#define FOUR(of, at) _mm256_extracti128_si256((__m256i)(of), at % 2)
 #define TARGET AVX2
 #define NAMED(name) name##_by_8
 #define EACH(operation, a, b) (Numbers) _mm256_##operation##_epu32((__m256i)(a), (__m256i)(b))

@@ -3,7 +3,7 @@
 
 #include "common.h"
 
-enum { WIDE_STRIDE = 16, WIDE_SORTED = 1 << 10, WIDE_LANES = 16, WIDE_PAIR = 2 * WIDE_LANES };
+enum { WIDE_STRIDE = 16, WIDE_SORTED = 1 << 10, WIDE_LANES = 16, WIDE_SORT_SPARE = 8 * WIDE_LANES };
 
 #if defined(__x86_64__) && __GNUC__ >= 12
 #define HAS_WIDE_CODE
@@ -18,7 +18,7 @@ PRIVATE void wide_load(const uint8_t *records, int64_t stride, int count, uint64
 /* Records of up to 8 bytes. Writes no others. */
 PRIVATE void wide_store(const uint64_t *words, int64_t stride, int count, uint8_t *records);
 
-/* Sorts up to WIDE_SORTED numbers, which may be in place. Both lists have room up to a multiple of WIDE_PAIR. */
+/* Sorts up to WIDE_SORTED numbers, which may be in place. Both lists have room for WIDE_SORT_SPARE more. */
 PRIVATE void wide_sort(const uint32_t *numbers, int count, uint32_t *sorted);
 
 /* Gives each place a bit that says whether the lists differ there. It reads up to a multiple of WIDE_LANES. */
@@ -34,6 +34,9 @@ PRIVATE void wide_look_up(const uint32_t *table, const uint32_t *codes, int coun
 
 /* In a table of up to WIDE_LANES. Both lists have room up to a multiple of 8. */
 PRIVATE void wide_look_up_few(const uint32_t *table, int size, const uint32_t *codes, int count, uint32_t *found);
+
+/* Writes three fields of each key side by side, for as many keys as whole vectors allow, and returns that number. */
+PRIVATE int wide_spread_three(const uint32_t *keys, const uint32_t *shifts, const uint32_t *masks, int count, uint16_t *fields);
 
 /* Joins two words of hexadecimal digits into one, for a multiple of 4 texts, and adds the kinds of their letters to
  * `kinds`. Bytes outside the masks are 0. Returns false at another letter. */
