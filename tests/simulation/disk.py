@@ -142,6 +142,10 @@ class Disk:
             raise _error(errno.EIO)
         return file and file.content()[offset : None if size < 0 else offset + size]
 
+    async def read_extents(self, name, extents):
+        whole = await self.read(name)
+        return whole and b"".join(whole[offset : offset + size] for offset, size in extents)
+
     async def list(self, folder):
         return await self._run(lambda: self._platter.names_in(folder), share=0.02)
 

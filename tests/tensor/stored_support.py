@@ -173,8 +173,8 @@ class HeldDataset:
     def pool_for_loading(self, *_):
         return Pool()
 
-    async def read(self, name, offset, size):
-        return self.files[name][offset : offset + size].tobytes()
+    async def read_extents(self, name, extents):
+        return b"".join(self.files[name][offset : offset + size].data for offset, size in extents)
 
     async def load(self, file, kind):
         return stored_format.unpack(self.files[file.name], kind)

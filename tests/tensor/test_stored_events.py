@@ -1,5 +1,6 @@
 """The short way of opening events gives the very block, margins and counts of the general way."""
 
+from collections import Counter
 from datetime import date
 
 import msgspec
@@ -66,6 +67,17 @@ def test_both_ways_agree(dataset, monkeypatch, question):
         monkeypatch.setattr(opener, "BUCKET_ROWS", rows)
         found.append([described(*own) for own in dataset.opened_blocks(2, **question)])
     assert all(each == found[0] for each in found)
+
+
+def test_cards_that_share_a_hash_or_span_several_parts_stay_apart(tmp_path):
+    rng, count = np.random.default_rng(0), 200_000
+    cards = np.array([*colliding_texts()[:2], *(f"{own:03x}" for own in range(900))])
+    columns = {"card": cards[rng.integers(len(cards), size=count)], "station": rng.integers(9, size=count)}
+    columns["time"] = np.datetime64("2025-03-03", "s") + rng.integers(20 * 86400, size=count)
+    pq.write_table(pa.table(columns), path := tmp_path / "taps.parquet")
+    (held := HeldDataset(modes=list(columns))).add([path], 1)
+    expected = Counter(zip(columns["card"].tolist(), columns["station"].tolist(), strict=True))
+    assert held.opened_cells(1, modes=["card", "station"]) == expected
 
 
 @pytest.mark.parametrize("lists", [1, 5, 100])

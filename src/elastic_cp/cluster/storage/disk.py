@@ -26,6 +26,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from elastic_cp.cluster.storage import erasing_room, files, reserve, write_log
 from elastic_cp.errors import InputError
@@ -112,6 +113,20 @@ class FolderDisk:
                 file.seek(offset)
                 return file.read(size)
 
+        return await self._if_there(read, name)
+
+    async def read_extents(self, name: str, extents: Sequence[tuple[int, int]]) -> bytes | memoryview | None:
+        def read(path: Path) -> memoryview:
+            room, filled = np.empty(sum(size for _, size in extents), np.uint8).data, 0
+            with open(path, "rb") as file:
+                for offset, size in extents:
+                    file.seek(offset)
+                    filled += file.readinto(room[filled : filled + size])
+            return room[:filled]
+
+        return await self._if_there(read, name)
+
+    async def _if_there(self, read: Callable[[Path], T], name: str) -> T | None:
         try:
             return await self._off_loop(read, self._locate(name))
         except (FileNotFoundError, NotADirectoryError):

@@ -128,6 +128,9 @@ class Disk(Protocol):
     async def read(self, name: str, offset: int = 0, size: int = -1) -> bytes | None:
         """As many of these bytes as the file has, by default all. None if there is no such file."""
 
+    async def read_extents(self, name: str, extents: Sequence[tuple[int, int]]) -> bytes | memoryview | None:
+        """Likewise for several offsets and sizes, one after another."""
+
     async def list(self, folder: str) -> list[str]:
         """The sorted names directly in a folder ("" is the top). Empty if there is no such folder."""
 

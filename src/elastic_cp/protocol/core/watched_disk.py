@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import math
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -82,6 +82,9 @@ class WatchedDisk:
 
     async def read(self, name: str, offset: int = 0, size: int = -1) -> bytes | None:
         return await self._watch(lambda: self._disk.read(name, offset, size))
+
+    async def read_extents(self, name: str, extents: Sequence[tuple[int, int]]) -> bytes | memoryview | None:
+        return await self._watch(lambda: self._disk.read_extents(name, extents))
 
     async def list(self, folder: str) -> list[str]:
         return await self._ask(lambda: self._disk.list(folder))

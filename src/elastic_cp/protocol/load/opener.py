@@ -17,7 +17,7 @@ from elastic_cp.tensor.blocks.tile_opener import Opened
 from elastic_cp.tensor.layout.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.file_reader import Portion, cuts_of, steps
+from elastic_cp.tensor.stored.file_reader import Portion, steps
 from elastic_cp.tensor.stored.rows import bounds
 from elastic_cp.tensor.stored.window import Question, Window
 from elastic_cp.tensor.stored.window_opener import BUCKET_ROWS, WindowOpener
@@ -85,7 +85,7 @@ async def open_block(
     def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
         rows = rows_between((own.tiles for own in request.files), *step)
         for bucket in steps(*step, rows, BUCKET_ROWS * opener.buckets_at_once):
-            opener.open_cuts(cuts_of(enumerate(portions), *bucket))
+            opener.open_range(portions, *bucket)
 
     step, *later = steps(*ends, most_rows, min(PORTION_ROWS, portion_rows(pool.budget)))
     portions = await read(step)

@@ -16,7 +16,7 @@ from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Host, Refused, Request
-from elastic_cp.protocol.core.tasks import every, few_at_a_time
+from elastic_cp.protocol.core.tasks import few_at_a_time
 from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.retrieval import Fetch
 from elastic_cp.protocol.storage.store import Store
@@ -44,10 +44,12 @@ SMALL_FILE_BYTES = 16 << 10
 
 
 class GetParts(Request[np.ndarray], frozen=True):
+    """Answered with the spans' bytes, one after another."""
+
     name: str
     checksum: int
     """Of the whole file."""
-    span: Span
+    spans: tuple[Span, ...]
 
 
 class LocatedTiles(msgspec.Struct, frozen=True, array_like=True):
@@ -78,17 +80,17 @@ class Parts:
         store.on_purge = self.shared.forget
 
     async def get(self, request: GetParts) -> Array:
-        if (data := await self._read_here(request.name, span := request.span)) is not None:
+        if (data := await self._read_here(request.name, request.spans)) is not None:
             return data
         # The store notes a damaged or unreadable copy, so that it is replaced.
-        return (await self._store.get(Get(request.name, request.checksum)))[span.offset :][: sum(span.sizes)]
+        return _taken_from(await self._store.get(Get(request.name, request.checksum)), request.spans)
 
-    async def _read_here(self, name: str, span: Span) -> Array | None:
+    async def _read_here(self, name: str, spans: Sequence[Span]) -> Array | None:
         if (unsaved := self._store.late.unsaved.get(name)) is not None:
-            return unsaved[span.offset :][: sum(span.sizes)]
+            return _taken_from(unsaved, spans)
         with contextlib.suppress(OSError):
-            found = await self._host.disk.read(name, span.offset, sum(span.sizes))
-            if found is not None and await self._matches(span, data := stored_format.as_array(found)):
+            found = await self._host.disk.read_extents(name, [own.extent for own in spans])
+            if found is not None and await self._match(spans, data := stored_format.as_array(found)):
                 return data
         return None
 
@@ -113,14 +115,15 @@ class Parts:
     ) -> OpenFile:
         index = Index.decode(*await self._read(located, span_of_index(located.tiles)))
         coded = [column for column in columns if index.columns[column].has_list]
-        parts = await every(self._read(located, index.span_of_list(column)) for column in coded)
+        spans = [*map(index.span_of_list, coded), *filter(None, [index.sums] * with_sums)]
+        parts = [own for (own,) in await self._read_all(located, spans)]
+        sums = parts.pop() if len(parts) > len(coded) else None
         lists = {
-            at: unpacked_heads(own, index.columns[at]).labels for at, (own,) in zip(coded, parts, strict=True)
+            at: unpacked_heads(own, index.columns[at]).labels for at, own in zip(coded, parts, strict=True)
         }
         keyed, repacked = index.long_key_column, None
         if index.format == 1 and keyed is not None and keyed in columns:
             repacked = await self._repacked_keys(located, index, keyed)
-        sums = (await self._read(located, index.sums))[0] if with_sums and index.sums else None
         return OpenFile(index, lists, await self.cancelled(located), repacked, sums)
 
     async def _repacked_keys(
@@ -143,7 +146,12 @@ class Parts:
         self, located: LocatedTiles, file: OpenFile, columns: Sequence[int], low: int, high: int
     ) -> Portion:
         tiles, sections = file.index.tiles_between(low, high), [HEADS, *columns]
-        read = {at: await self._parts(located, file, at, tiles) for at in sections if tiles}
+        read: dict[int, list[Array]] = {}
+        if tiles and file.repacked_keys:
+            read = {at: await self._parts(located, file, at, tiles) for at in sections}
+        elif tiles:
+            spans = [file.index.span(at, tiles) for at in sections]
+            read = dict(zip(sections, await self._read_all(located, spans), strict=True))
         return Portion(file, tiles, read)
 
     async def portions(
@@ -181,28 +189,37 @@ class Parts:
         return await self._read(located, file.index.span(section, tiles))
 
     async def _read(self, located: LocatedTiles, span: Span) -> list[Array]:
-        if not any(span.sizes):
-            return [np.empty(0, np.uint8)] * len(span.sizes)
-        file, request = located.file, GetParts(located.file.name, located.file.checksum, span)
-        if (whole := self._small.get((file.name, file.checksum))) is not None:
-            return span.split(whole[span.offset :][: sum(span.sizes)])
-        if (
-            self._host.me.address in file.addresses
-            and (data := await self._read_here(file.name, span)) is not None
-        ):
-            return span.split(data)
-        fetch = Fetch(
-            self._peers, self._host.me.address, file, request, lambda data: self._matches(span, data)
-        )
-        try:
-            return span.split(await fetch.run(insist=True))
-        except Refused as error:
-            raise Refused(error.code, f"{error}{located.tiles.if_lost()}") from None
+        return (await self._read_all(located, [span]))[0]
 
-    async def _matches(self, span: Span, data: Array) -> bool:
+    async def _read_all(self, located: LocatedTiles, spans: Sequence[Span]) -> list[list[Array]]:
+        """The parts of each, in one trip to the disk or to a holder."""
+        file = located.file
+        if not any(size for own in spans for size in own.sizes):
+            return [[np.empty(0, np.uint8)] * len(own.sizes) for own in spans]
+        whole = self._small.get((file.name, file.checksum))
+        if whole is not None or (whole := self._store.late.unsaved.get(file.name)) is not None:
+            return [own.split(whole[own.offset :]) for own in spans]
+        data = await self._read_here(file.name, spans) if self._host.me.address in file.addresses else None
+        if data is None:
+            request = GetParts(file.name, file.checksum, tuple(spans))
+            fetch = Fetch(self._peers, self._host.me.address, file, request, partial(self._match, spans))
+            try:
+                data = await fetch.run(insist=True)
+            except Refused as error:
+                if len(spans) > 1:  # Each copy may be damaged in another one.
+                    return [await self._read(located, own) for own in spans]
+                raise Refused(error.code, f"{error}{located.tiles.if_lost()}") from None
+        parts = iter(Span.joined(spans).split(data))
+        return [list(itertools.islice(parts, len(own.sizes))) for own in spans]
+
+    async def _match(self, spans: Sequence[Span], data: Array) -> bool:
         if len(data) < INLINE_BYTES:
-            return span.matches(data)
-        return await self._host.threads.quick(lambda: span.matches(data))
+            return Span.joined(spans).matches(data)
+        return await self._host.threads.quick(lambda: Span.joined(spans).matches(data))
+
+
+def _taken_from(whole: Array, spans: Sequence[Span]) -> Array:
+    return np.concatenate([whole[own.offset :][: sum(own.sizes)] for own in spans])
 
 
 def span_of_index(tiles: TileFile) -> Span:

@@ -44,7 +44,7 @@ class Scanner:
             counter = await self.threads.compute(lambda: CellCounter(window, modes))
             if counter.cells > most_cells:
                 return None
-            await self._each(located, files, ALL_HASHES, counter.add, has_heads=counter.needs_heads)
+            await self._each(located, files, ALL_HASHES, counter.add)
         return await self.threads.compute(counter.finish)
 
     async def read(
@@ -73,8 +73,6 @@ class Scanner:
         files: Sequence[OpenFile],
         hashes: range,
         add: Callable[[int, Iterator[Cut]], None],
-        *,
-        has_heads: bool = True,
     ) -> None:
         """Each portion is read while the one before it is added."""
         (low, high), most_rows, due = (
@@ -97,5 +95,5 @@ class Scanner:
         portions = await read(0)
         for at, (file, step) in enumerate(due):
             self.on_share_done(at / len(due))
-            adding = self.threads.compute(partial(add, file, portions[0].cuts(*step, has_heads=has_heads)))
+            adding = self.threads.compute(partial(add, file, portions[0].cuts(*step)))
             _, portions = await both(adding, read(at + 1))

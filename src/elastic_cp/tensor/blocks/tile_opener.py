@@ -100,7 +100,7 @@ class _Native(ctypes.Structure):
         *((name, ctypes.c_void_p) for name in ("superseded_rows", "marks_of_void")),
         *_integers("value_type", "count", "repeats", "equal_rows", "superseded", "void_rows"),
         *((name, ctypes.c_double) for name in ("total", "absolute", "squares", "largest")),
-        ("buffers", ctypes.c_int64 * 10),
+        ("buffers", ctypes.c_int64 * 14),
         ("sums", NativeSums),
     )
 
@@ -221,8 +221,8 @@ class BlockOpener(_Opener):
             return self._open_in_parts(bucket, rows, int(most_opened_rows(self._pool)))
         tiles = list(bucket)
         labels, slices = merged_labels([tile.labels for tile in tiles])
-        with self._bucket(labels, rows):
-            return self._open(tiles, slices, len(labels))
+        self._begin(labels)
+        return self._open_slices(tiles, slices, len(labels))
 
     def _open_in_parts(self, tiles: Iterable[Tile], rows: int, at_once: int) -> None:
         """Rows of one key may be of any cells, so keys are settled first."""
@@ -307,8 +307,13 @@ class BlockOpener(_Opener):
 
     def _open_part(self, tiles: Sequence[Tile], labels: Labels) -> None:
         slices = Labels.concatenate([tile.labels for tile in tiles]).positions_in(labels).astype(np.uint32)
+        self._open_slices(tiles, slices, len(labels))
+
+    def _open_slices(self, tiles: Sequence[Tile], slices: Array, slice_count: int) -> None:
         with self._room_for(sum(tile.rows for tile in tiles)):
-            self._open(tiles, slices, len(labels))
+            self._native.slice_ends = address(ends := np.zeros(slice_count, np.int64))
+            self._open(tiles, slices, slice_count)
+            np.add(ends, self.entries.moved, out=self._ends[-1], where=ends > 0)
 
     def _losers(self, tiles: Iterable[Tile], count: int, at_once: int) -> Array:
         if self._form.settling != Settling.KEEP_LAST:
@@ -322,11 +327,6 @@ class BlockOpener(_Opener):
     def _compared(self) -> list[int]:
         return [field for field, use in enumerate(self._native.uses) if use == _COMPARED]
 
-    def _bucket(self, labels: Labels, rows: int) -> contextlib.AbstractContextManager[object]:
-        """Gives the native opening, with room for these slices and rows."""
-        self._begin(labels)
-        return self._room_for(rows)
-
     def _begin(self, labels: Labels) -> None:
         self._extend(self._slice_mode, labels)
         self._ends.append(np.zeros(len(labels), np.int64))
@@ -335,12 +335,11 @@ class BlockOpener(_Opener):
 
     @contextlib.contextmanager
     def _room_for(self, rows: int) -> Iterator[object]:
-        native, entries, ends = self._native, self.entries, np.zeros_like(self._ends[-1])
+        """Gives the native opening, with room for the entries of so many rows."""
+        native, entries = self._native, self.entries
         entries.expect(rows)
         native.indices, native.values = address(entries.indices), address(entries.values)
-        native.slice_ends, native.sizes[self._slice_mode] = address(ends), len(ends)
         yield ctypes.byref(native)
-        np.add(ends, entries.moved, out=self._ends[-1], where=ends > 0)
         native.count = entries.move_on(native.count, native.value_type)
 
     def finish(self) -> Opened:

@@ -209,19 +209,32 @@ class TextIndex:
         return found
 
 
+class MergedLabels(ctypes.Structure):
+    """Room for native code to write labels into, as in merge.h."""
+
+    _fields_ = NativeLabels._fields_
+
+    def __init__(self, most: int, most_text_bytes: int | None) -> None:
+        """Without the latter they are integers."""
+        self._values = np.empty(most + 1, np.int64)
+        self._text = None if most_text_bytes is None else np.empty(most_text_bytes + 1, np.uint8)
+        self._values[0] = 0
+        super().__init__(0, address(self._values), address(self._text))
+
+    def labels(self) -> Labels:
+        if self._text is None:
+            return Labels(self._values[: self.count].copy())
+        return Labels(self._values[: self.count + 1].copy(), self._text[: self._values[self.count]].copy())
+
+
 def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:
     """`in_hash_order` of all together, which is quicker where their hashes are spread over one range."""
     arrays = [own.plain_arrays() for own in lists]
     described = np.array([(len(own), *map(address, its)) for own, its in zip(lists, arrays, strict=True)])
-    count, merged = int(described[:, 0].sum()), np.zeros(1, np.int64)
-    rows, values = np.empty(count, np.uint32), np.empty(count + 1, np.int64)
-    text = None if lists[0].text is None else np.empty(sum(own.values[-1] for own in lists), np.uint8)
-    call("merge_labels", described, len(lists), count, rows, values, text, merged)
-    if not (found := int(merged[0])):
-        return Labels.concatenate(lists).in_hash_order()
-    if text is None:
-        return Labels(values[:found].copy()), rows
-    return Labels(values[: found + 1].copy(), text[: values[found]].copy()), rows
+    rows = np.empty(sum(map(len, lists)), np.uint32)
+    merged = MergedLabels(len(rows), None if lists[0].text is None else sum(own.values[-1] for own in lists))
+    call("merge_labels", described, len(lists), len(rows), rows, ctypes.byref(merged))
+    return merged.labels(), rows
 
 
 def coded_if_repeated(texts: pa.Array) -> pa.Array:

@@ -47,6 +47,16 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     sizes: tuple[int, ...]
     checksums: tuple[int, ...]
 
+    @staticmethod
+    def joined(spans: Iterable["Span"]) -> "Span":
+        """That of their bytes, once those have been put one after another."""
+        parts = [part for own in spans for part in zip(own.sizes, own.checksums, strict=True)]
+        return Span(0, tuple(size for size, _ in parts), tuple(checksum for _, checksum in parts))
+
+    @property
+    def extent(self) -> tuple[int, int]:
+        return self.offset, sum(self.sizes)
+
     def split(self, data: Array) -> list[Array]:
         ends = itertools.pairwise(itertools.accumulate(self.sizes, initial=0))
         return [data[start:end] for start, end in ends]
@@ -110,7 +120,7 @@ class Index(msgspec.Struct, frozen=True, dict=True):
 
     def span(self, section: int, tiles: range) -> Span:
         first = (section + 1) * len(self.tiles) + tiles.start
-        own, offset = self._parts[first : first + len(tiles)], int(self._parts["size"][:first].sum())
+        own, offset = self._parts[first : first + len(tiles)], int(self._offsets[first])
         return Span(_HEADER.size + offset, tuple(own["size"].tolist()), tuple(own["checksum"].tolist()))
 
     def span_of_list(self, column: int) -> Span:
@@ -124,6 +134,10 @@ class Index(msgspec.Struct, frozen=True, dict=True):
     @functools.cached_property
     def _parts(self) -> Array:
         return np.frombuffer(self.part_table, PART)
+
+    @functools.cached_property
+    def _offsets(self) -> Array:
+        return offsets_of(self._parts["size"])
 
 
 class _Numbered(msgspec.Struct):
@@ -174,6 +188,11 @@ class Heads(NamedTuple):
     @staticmethod
     def unpacked_bytes(part: Array) -> int:
         return int(_LABELS.unpack_from(part.data)[1])
+
+    @staticmethod
+    def count_in_bits(part: Array) -> int:
+        """Its labels, or 0 unless it is packed in bits."""
+        return max(0, int(_LABELS.unpack_from(part.data)[0]) - _IN_BITS)
 
     @staticmethod
     def unpack(part: Array, *, is_text: bool) -> "Heads":

@@ -34,11 +34,26 @@ class OpenFile:
     """Packed, if it has any and they were asked for."""
 
 
+@dataclass
+class PackedHeads:
+    """A tile's, which are unpacked once they are asked for."""
+
+    part: Array
+    column: Column
+    _unpacked: Heads | None = None
+
+    @property
+    def unpacked(self) -> Heads:
+        self._unpacked = self._unpacked or unpacked_heads(self.part, self.column)
+        return self._unpacked
+
+
 class Cut(NamedTuple):
     """Neighbouring labels of one tile, with their rows."""
 
-    labels: Labels
-    lengths: Array
+    heads: Heads | PackedHeads
+    first_hash: int
+    """None of its labels' hashes begins with less."""
     size: int
     first_row: int
     """Within the file."""
@@ -52,12 +67,20 @@ class Cut(NamedTuple):
     packed_keys: tuple[Array, int] | None = None
     """The tile's part of long keys if that was read, and the cut's first row there."""
 
+    @property
+    def labels(self) -> Labels:
+        return _unpacked(self.heads).labels
+
+    @property
+    def lengths(self) -> Array:
+        return _unpacked(self.heads).lengths
+
     def pieces(self, at_once: int) -> Iterator["Cut"]:
         for first, rows, labels, lengths in runs_of_rows(self.labels, self.lengths, at_once):
             packed = {at: (own[0], own[1] + first, own[2], own[3]) for at, own in self.packed.items()}
             is_live = None if self.is_live is None else self.is_live[first : first + rows]
             keys = self.packed_keys and (self.packed_keys[0], self.packed_keys[1] + first)
-            place = labels, lengths, rows, self.first_row + first
+            place = Heads(labels, lengths), self.first_hash, rows, self.first_row + first
             yield Cut(*place, self.value_type, packed, self.parts, is_live, keys)
 
     def long_keys(self, rows: Array | None = None) -> Labels | None:
@@ -102,38 +125,37 @@ class Portion:
 
     def heads(self, low: int, high: int) -> Iterator[Heads]:
         """Those of the cuts, which need nothing that was spilled."""
-        return (heads for heads, *_ in self._places(low, high))
+        return (_unpacked(heads) for heads, *_ in self._places(low, high))
 
-    def cuts(self, low: int, high: int, *, has_heads: bool = True) -> Iterator[Cut]:
-        """Without `has_heads`, those of whole tiles have no labels or lengths, which saves unpacking them."""
-        for heads, tile, start, size in self._places(low, high, has_heads):
+    def cuts(self, low: int, high: int) -> Iterator[Cut]:
+        for heads, tile, start, size in self._places(low, high):
             parts = {column: own[tile] for column, own in self._sections.items() if column != HEADS}
             packed = {at: described(own, start, *self._parts[at][tile][2:]) for at, own in parts.items()}
             keys = None
             if (column := self._file.index.long_key_column) in packed:
                 packed[column], keys = described(NO_ROWS, 0, 0, 0), (parts[column], start)
             first_row = int(self._file.index.first_rows[self._tiles[tile]]) + start
-            value_type, is_live = self._entries[tile][-1], self._live(first_row, size)
-            yield Cut(*heads, size, first_row, value_type, packed, parts, is_live, keys)
+            (first_hash, *_, value_type), is_live = self._entries[tile], self._live(first_row, size)
+            yield Cut(heads, first_hash, size, first_row, value_type, packed, parts, is_live, keys)
 
-    def _places(self, low: int, high: int, has_heads: bool = True) -> Iterator[tuple[Heads, int, int, int]]:
+    def _places(self, low: int, high: int) -> Iterator[tuple[Heads | PackedHeads, int, int, int]]:
         """Each cut's heads and tile, its first row there, and its size."""
         for tile, (first_hash, last_hash, rows, _) in enumerate(self._entries):
             if last_hash < low or first_hash >= high:
                 continue
             if low <= first_hash and last_hash < high:
-                yield self._heads(tile) if has_heads else Heads(Labels(NO_ROWS), NO_ROWS), tile, 0, rows
+                yield self._heads(tile), tile, 0, rows
                 continue
             if self._split is None or self._split[0] != tile:
-                heads = self._heads(tile)
+                heads = self._heads(tile).unpacked
                 self._split = tile, heads, prefixes(heads.labels), offsets_of(heads.lengths)
             _, heads, hashes, starts = self._split
             first, end = hashes.searchsorted((low, high)).tolist()
             if size := int(starts[end]) - (start := int(starts[first])):
                 yield Heads(heads.labels.slice(first, end), heads.lengths[first:end]), tile, start, size
 
-    def _heads(self, tile: int) -> Heads:
-        return unpacked_heads(self._sections[HEADS][tile], self._file.index.long_column)
+    def _heads(self, tile: int) -> PackedHeads:
+        return PackedHeads(self._sections[HEADS][tile], self._file.index.long_column)
 
     def _live(self, first_row: int, size: int) -> Array | None:
         if not len(self._file.cancelled):
@@ -144,6 +166,10 @@ class Portion:
         is_live = np.ones(size, np.bool_)
         is_live[self._file.cancelled[first:end] - first_row] = False
         return is_live
+
+
+def _unpacked(heads: Heads | PackedHeads) -> Heads:
+    return heads.unpacked if isinstance(heads, PackedHeads) else heads
 
 
 def cuts_of(portions: Iterable[tuple[int, Portion]], low: int, high: int) -> Iterator[tuple[int, Cut]]:

@@ -6,6 +6,7 @@ Rules:
 - A file has them only where they take little room. A fit that they do not serve counts the rows itself.
 """
 
+import functools
 import math
 from collections.abc import Mapping, Sequence
 
@@ -20,7 +21,7 @@ from elastic_cp.tensor.days.calendar import HOURS_A_DAY
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.stored.columns import QUARTERS_A_DAY, Column, described, each
 from elastic_cp.tensor.stored.file_reader import Cut, OpenFile
-from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Axes, Table, planned
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Axes, planned
 
 PLANNED_DAYS = 56
 LEAST_ROWS_A_CELL, MOST_SHARE = 4, 0.0125
@@ -110,16 +111,23 @@ def add_file(file: OpenFile, places: Places, tables: Mapping[Axes, Array]) -> bo
     for (axes, cells), (own_axes, shape, planes) in zip(
         tables.items(), filter(None, sources.values()), strict=True
     ):
-        plain = (
-            np.frombuffer(pa.Codec("zstd", 1).decompress(own, math.prod(shape), asbytes=True), np.uint8)
-            for own in planes
+        strides = {name: math.prod(cells.shape[at + 1 :]) for at, name in enumerate(wanted[axes])}
+        offsets = {name: rows[axis] * strides[name] for axis, name in zip(axes, wanted[axes], strict=True)}
+        *outer, inner = (
+            offsets.get(name, np.zeros(size, np.int64)) for name, size in zip(own_axes, shape, strict=True)
         )
-        whole = np.stack(list(plain), axis=1).view(f"u{len(planes)}").reshape(shape)
-        values = Table(own_axes, whole).over(wanted[axes]).values
-        offsets = np.zeros((), np.int64)
-        for axis, size in zip(axes, cells.shape, strict=True):
-            offsets = np.add.outer(offsets * size, rows[axis])
-        np.add.at(cells.reshape(-1), offsets.ravel(), values.astype(cells.dtype).ravel())
+        firsts = functools.reduce(np.add.outer, outer, np.zeros(1, np.int64)).ravel()
+        for byte, packed in enumerate(planes):
+            plane = np.frombuffer(pa.Codec("zstd").decompress(packed, math.prod(shape)), np.uint8)
+            places_of_cells = firsts, len(firsts), inner, len(inner)
+            call(
+                "sums_add_bytes",
+                plane,
+                1 << 8 * byte,
+                *places_of_cells,
+                cells,
+                int(cells.dtype == np.float64),
+            )
     return True
 
 

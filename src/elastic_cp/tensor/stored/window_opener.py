@@ -1,7 +1,8 @@
 """Opens a block from a window of a dataset. Plain events take a shorter way, in `native/blocks/events.c`."""
 
+import ctypes
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,10 +14,11 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.tile_opener import BlockOpener, Opened
-from elastic_cp.tensor.labelling.labels import merged_labels
+from elastic_cp.tensor.labelling.labels import MergedLabels
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored import file_sums
-from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, up_to
+from elastic_cp.tensor.stored.file_format import Heads
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, PackedHeads, Portion, cuts_of, up_to
 from elastic_cp.tensor.stored.window import LEFT_OUT, Window, fields_for
 from elastic_cp.tensor.sums.tables import DAY, HOUR
 from elastic_cp.tensor.sums.tally import HOUR_BITS
@@ -37,6 +39,24 @@ class _KeyTables(NamedTuple):
     dated: int
     """Its place among them, or -1."""
     stamps: Array | None
+
+
+class _NativeHeads(NamedTuple):
+    """A cut's, which native code unpacks itself if it can."""
+
+    labels: int
+    most_text_bytes: int
+    packed: Array | None = None
+    unpacked: tuple[Array | None, Array | None, Array | None] = (None, None, None)
+    """The labels' values, their text, and their lengths."""
+
+    @staticmethod
+    def of(cut: Cut) -> "_NativeHeads":
+        if isinstance(heads := cut.heads, PackedHeads) and (count := Heads.count_in_bits(heads.part)):
+            return _NativeHeads(count, Heads.unpacked_bytes(heads.part), heads.part)
+        values, text = cut.labels.plain_arrays()
+        text_bytes = 0 if text is None else len(text)
+        return _NativeHeads(len(cut.lengths), text_bytes, None, (values, text, plain(cut.lengths)))
 
 
 class WindowOpener(BlockOpener):
@@ -79,8 +99,9 @@ class WindowOpener(BlockOpener):
         most = min(most_opened_rows(self._pool) / BUCKET_ROWS, MOST_BUCKETS_OF_EVENTS)
         return max(1, int(most)) if self._parts else 1
 
-    def open_cuts(self, coming: Iterator[tuple[int, Cut]]) -> None:
-        """Those of one range of hashes, each with the number of its file."""
+    def open_range(self, portions: Sequence[Portion], low: int, high: int) -> None:
+        """Takes a portion of each file, and opens one range of their hashes."""
+        coming = cuts_of(enumerate(portions), low, high)
         cuts, is_giant = up_to(coming, max(self._most_whole, 2 * BUCKET_ROWS))
         if is_giant:
             bucket, writer = Bucket(self._pool), Writer(self._pool)
@@ -93,7 +114,7 @@ class WindowOpener(BlockOpener):
             if bucket:
                 self.open(bucket)
         elif self._parts and cuts:
-            self._open_events(cuts)
+            self._open_events(cuts, low, high)
         elif tiles := [tile for file, cut in cuts if (tile := self._window.tile(file, cut, self._fields))]:
             self.open(tiles)
 
@@ -128,7 +149,7 @@ class WindowOpener(BlockOpener):
         stamps = self._sums.stamps.take(codes_by_column[dated], mode="clip")
         return _KeyTables(by_column, len(sifting), list(by_column).index(dated), stamps)
 
-    def _open_events(self, cuts: Sequence[tuple[int, Cut]]) -> None:
+    def _open_events(self, cuts: Sequence[tuple[int, Cut]], low: int, high: int) -> None:
         known, files = self._tables, {file for file, _ in cuts}
         self._tables = {file: known.get(file) or self._tables_of(file) for file in files}
         places = {
@@ -136,19 +157,32 @@ class WindowOpener(BlockOpener):
             for file, tables in self._tables.items()
         }
         columns = np.array([cut.packed[at] + own for file, cut in cuts for at, own in places[file]], np.int64)
-        described, arrays, live, first = [], [], 0, address(columns)
+        described, arrays, live, first, label_count, text_bytes = [], [], 0, address(columns), 0, 0
         for file, cut in cuts:
             parts, sifting, dated, stamps = self._tables[file]
             is_kept, its_live = self._window.marks(file, cut)
             if (is_summed := file in self._summed) and is_kept is not None:
                 self._subtract(file, cut, np.flatnonzero(~is_kept))
-            arrays.append(own := (plain(cut.lengths), is_kept, stamps))
-            counts = len(parts), sifting, dated, is_summed, len(cut.lengths), cut.size
-            described.append((first, *counts, *map(address, own)))
+            heads = _NativeHeads.of(cut)
+            arrays.append(own := (is_kept, stamps, heads.packed, *heads.unpacked))
+            counts, at = (
+                (len(parts), sifting, dated, is_summed, cut.size, cut.first_hash),
+                [*map(address, own)],
+            )
+            described.append((first, *counts, *at[:3], heads.labels, *at[3:]))
             first, live = first + len(parts) * columns.strides[0], live + its_live
-        (labels, slices), before = merged_labels([cut.labels for _, cut in cuts]), self._native.total
-        with self._bucket(labels, live) as opening:
-            call("events_open", opening, np.array(described, np.int64), len(cuts), slices)
+            label_count, text_bytes = label_count + heads.labels, text_bytes + heads.most_text_bytes
+        merged, before = (
+            MergedLabels(label_count, text_bytes if self._form.has_text_ids else None),
+            self._native.total,
+        )
+        ends, margins = np.empty(label_count, np.int64), np.empty(label_count)
+        slices = np.array([ctypes.addressof(merged), address(ends), address(margins)], np.int64)
+        with self._room_for(live) as opening:
+            call("events_open", opening, np.array(described, np.int64), len(cuts), low, high, slices)
+            self._begin(merged.labels())
+            self._ends[-1][:] = ends[: merged.count] + self.entries.moved
+            self._margins[self._slice_mode][-1][:] = margins[: merged.count]
         self._window.count(live, int(self._native.total - before))
 
     def _subtract(self, file: int, cut: Cut, rows: Array) -> None:

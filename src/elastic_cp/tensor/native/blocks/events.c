@@ -1,34 +1,48 @@
 /* Opens a bucket of stored events: rows that each count 1. A row is then only its cell, which usually fits a key of
  * 32 bits. So keys are made straight from the packed columns, and sorted with nothing to carry along.
  *
- * The bucket is taken in parts. A part's keys are made a tile at a time, so that one week's tables are in the cache.
- * Then each slice's runs are copied together, sorted and written, in batches that stay in the first-level cache. */
+ * The bucket is taken in parts, which are equal ranges of its hashes. A part's keys are made a tile at a time, so that
+ * one week's tables are in the cache. The labels that have kept any are merged. Then each slice's runs are copied
+ * together, sorted and written, in batches that stay in the first-level cache. */
+#include "heads.h"
+#include "merge.h"
 #include "open.h"
 #include "packed.h"
 
-enum { PART_ROWS = 1 << 17, BATCH_KEYS = 4 * STRIP, COPIED_KEYS = 32 /* of a run, whatever its length */ };
-enum { MOST_OTHERS = 4, SPARE_KEYS = 64 /* that vectors may read or write beyond a list */ };
-enum { KEYS, RUNS, SLICES, BATCH, CURSORS };
+enum { PART_ROWS = 1 << 16, BATCH_KEYS = 4 * STRIP, COPIED_KEYS = 32 /* of a run, whatever its length */ };
+enum { MOST_OTHERS = 4, SPARE_KEYS = WIDE_SORT_SPARE /* that vectors may read or write beyond a list */ };
+enum { KEYS, RUNS, SLICES, BATCH, LABELS, MERGING, MARKS };
 
-/* These two are mirrored in stored/window_opener.py. */
+/* These three are mirrored in stored/window_opener.py. */
 typedef struct {
     Packed column;
     const uint32_t *parts; /* for each number its bits of the key, or LEFT_OUT */
     int64_t count;         /* of those */
 } KeyColumn;
 
+/* Rows of one tile. */
 typedef struct {
     const KeyColumn *columns;
     int64_t column_count, sifting /* Only the first so many leave rows out. */, dated /* or -1 */;
-    int64_t is_summed /* The sums have these rows already. */, labels, rows;
-    const uint32_t *lengths;
+    int64_t is_summed /* The sums have these rows already. */, rows, first_hash;
     const uint8_t *is_kept; /* or NULL */
     const uint32_t *stamps; /* by the dated column's numbers, as in sums.h */
+    const uint8_t *heads;   /* Unless NULL, the next two are unpacked from it while they are needed. */
+    Labels labels;
+    const uint32_t *lengths;
 } Events;
+
+/* Each has room for all the labels of the events. */
+typedef struct {
+    Merged *labels;
+    int64_t *ends; /* of their entries */
+    double *margins;
+} Slices;
 
 /* What a part has of some events. */
 typedef struct {
     int64_t label, row, labels, rows;
+    void *unpacked;
 } Share;
 
 /* Some of a slice's keys. */
@@ -107,13 +121,14 @@ INLINE void add_column(const Events *events, int at, int64_t row, int rows, cons
  * left out. */
 INLINE int64_t make_keys(const Opening *opening, const KeyLayout *layout, const Events *events, const Share *share,
                          Marks marks, uint32_t *all_keys) {
-    uint32_t left_out[STRIP], keys[STRIP + WIDE_LANES] __attribute__((aligned(64)));
+    uint32_t left_out[STRIP];
     SumsStrip strip __attribute__((aligned(64)));
     int64_t made = 0;
     memset(left_out, 0xff, sizeof left_out), memset(strip.stamps, 0, sizeof strip.stamps);
     for (int64_t start = 0; start < share->rows; start += STRIP) {
         int64_t row = share->row + start;
         int rows = smaller(STRIP, share->rows - start), count = rows, at = 0;
+        uint32_t *keys = all_keys + made;
         uint8_t *kept = (uint8_t *)marks.words + start / 8;
         for (; at < larger(events->sifting, 1); at++) add_column(events, at, row, rows, NULL, keys, strip.stamps);
         if (events->is_kept)
@@ -126,7 +141,6 @@ INLINE int64_t make_keys(const Opening *opening, const KeyLayout *layout, const 
         for (; count && at < events->column_count; at++)
             add_column(events, at, row, rows, count < rows ? kept : NULL, keys, strip.stamps);
         tally_keys(opening, layout, keys, count, events->is_summed, &strip);
-        memcpy(all_keys + made, keys, count * sizeof *keys);
         made += count;
     }
     return made;
@@ -134,9 +148,10 @@ INLINE int64_t make_keys(const Opening *opening, const KeyLayout *layout, const 
 
 INLINE void spread_keys(const KeyLayout *layout, const uint32_t *keys, int count, int others, uint16_t *restrict indices) {
     uint16_t rows[MOST_OTHERS][STRIP];
+    int first = vector_bits && others == 3 ? wide_spread_three(keys, layout->shifts, layout->masks, count, indices) : 0;
     for (int other = 0; other < others; other++)
-        for (int i = 0; i < count; i++) rows[other][i] = keys[i] >> layout->shifts[other] & layout->masks[other];
-    for (int64_t i = 0; i < count; i++)
+        for (int i = first; i < count; i++) rows[other][i] = keys[i] >> layout->shifts[other] & layout->masks[other];
+    for (int64_t i = first; i < count; i++)
         for (int other = 0; other < others; other++) indices[i * others + other] = rows[other][i];
 }
 
@@ -167,8 +182,8 @@ static Status sort_many(const uint32_t *keys, int64_t count, uint32_t *sorted) {
     return OK;
 }
 
-/* Writes so many slices from `first` on, which have these `lengths` and `count` keys in all. */
-INLINE Status write_batch(Opening *opening, const KeyLayout *layout, int64_t first, int64_t slices, const uint32_t *lengths,
+/* Writes so many slices, which have these `lengths` and `count` keys in all, and gives their `slice_ends`. */
+INLINE Status write_batch(Opening *opening, const KeyLayout *layout, int64_t *slice_ends, int64_t slices, const uint32_t *lengths,
                           const KeyRun *runs, const KeyRun *end, int64_t count) {
     int64_t room = (count + SPARE_KEYS + WIDE_LANES) & -WIDE_LANES;
     TRY(buffer_reserve(&opening->buffers[BATCH], 2 * room * sizeof(uint32_t) + mark_bytes(count), 0));
@@ -190,12 +205,10 @@ INLINE Status write_batch(Opening *opening, const KeyLayout *layout, int64_t fir
     Marks ends = marks_in(sorted + room, count); /* of the cells */
     wide_differing(sorted, sorted + 1, count, (uint8_t *)ends.words);
     for (int64_t slice = 0, last = -1; slice < slices; slice++)
-        if ((last += lengths[slice]) >= 0) ends.words[last / 64] |= (uint64_t)1 << last % 64;
+        last += lengths[slice], ends.words[last / 64] |= (uint64_t)1 << last % 64;
     count_marks(ends, count);
-    for (int64_t slice = 0, at = 0; slice < slices; slice++) {
-        opening->slice_ends[first + slice] = opening->count + marks_before(ends, at += lengths[slice]);
-        opening->margins[opening->slice_mode][first + slice] = lengths[slice];
-    }
+    for (int64_t slice = 0, at = 0; slice < slices; slice++)
+        slice_ends[slice] = opening->count + marks_before(ends, at += lengths[slice]);
     uint32_t *lasts = gathered + WIDE_LANES;
     int64_t cells = wide_chosen(NULL, (uint8_t *)ends.words, count, lasts);
     wide_chosen(sorted, (uint8_t *)ends.words, count, sorted);
@@ -206,42 +219,81 @@ INLINE Status write_batch(Opening *opening, const KeyLayout *layout, int64_t fir
     return OK;
 }
 
-/* Opens so many slices from `first` on, and moves each of the `shares` on to them. */
-INLINE Status open_part(Opening *opening, const KeyLayout *layout, const Events *events, Share *shares, int64_t count,
-                        const uint32_t *all_slices, uint32_t first, uint32_t slices) {
-    Buffer *buffers = opening->buffers;
-    uint32_t *next, *keys;
-    KeyRun *runs;
-    SCRATCH(next, &buffers[SLICES], 2 * (int64_t)slices);
-    uint32_t *lengths = (uint32_t *)memset(next, 0, 2 * (int64_t)slices * sizeof *next) + slices;
-    int64_t rows = 0, labels = 0;
-    for (int64_t at = 0, before = 0; at < count; before += events[at++].labels) {
-        Share share = {shares[at].label + shares[at].labels, shares[at].row + shares[at].rows};
-        for (int64_t i = share.label; i < events[at].labels && all_slices[before + i] - first < slices; i++)
-            next[all_slices[before + i] - first]++, share.labels++, share.rows += events[at].lengths[i];
-        shares[at] = share, rows += share.rows, labels += share.labels;
+static Status unpack_heads(Events *events, Share *share, bool is_text) {
+    HeadsStart start;
+    memcpy(&start, events->heads, sizeof start);
+    int64_t count = events->labels.count, *values = share->unpacked = malloc(start.plain_bytes);
+    if (!values) return NO_MEMORY;
+    events->lengths = (uint32_t *)(values + count + is_text);
+    events->labels = (Labels){count, values, is_text ? (uint8_t *)(events->lengths + count) : NULL};
+    return heads_unpack(events->heads, count, is_text, values);
+}
+
+/* Moves a share on to the labels whose hashes begin with less than `high`. */
+INLINE Status move_on(Events *events, Share *share, uint64_t high, bool is_text) {
+    *share = (Share){share->label + share->labels, share->row + share->rows, .unpacked = share->unpacked};
+    if (share->label == events->labels.count) free(share->unpacked), share->unpacked = NULL;
+    if (share->label == events->labels.count || (uint64_t)events->first_hash >= high) return OK;
+    if (events->heads && !share->unpacked) TRY(unpack_heads(events, share, is_text));
+    for (int64_t left = events->labels.count - share->label; left;) {
+        bool is_below = hashed_at(&events->labels, share->label + share->labels + left / 2).hash >> 32 < high;
+        share->labels += is_below * (left / 2 + 1), left = is_below ? left - left / 2 - 1 : left / 2;
     }
-    if (rows >= INT32_MAX) return TOO_MANY_ROWS;
-    to_starts(next, slices);
-    SCRATCH(runs, &buffers[RUNS], labels + mark_bytes(rows) / sizeof *runs + 1);
-    SCRATCH(keys, &buffers[KEYS], rows + SPARE_KEYS);
-    for (int64_t at = 0, made = 0; at < count; all_slices += events[at++].labels) {
-        Share share = shares[at];
-        if (!share.labels) continue;
-        Marks kept = marks_in(runs + labels, rows);
-        int64_t its_keys = make_keys(opening, layout, events + at, &share, kept, keys + made);
-        if (its_keys < share.rows) count_marks(kept, share.rows);
-        for (int64_t i = share.label, row = 0, start = 0, end; i < share.label + share.labels; i++, start = end) {
-            uint32_t slice = all_slices[i] - first;
-            row += events[at].lengths[i], end = its_keys < share.rows ? marks_before(kept, row) : row;
-            runs[next[slice]++] = (KeyRun){made + start, end - start}, lengths[slice] += end - start;
+    int64_t rows = 0;
+    for (int64_t i = share->label; i < share->label + share->labels; i++) rows += events->lengths[i];
+    share->rows = rows;
+    return OK;
+}
+
+/* Makes the keys of the shares, and lists each label that has kept any, with its run. Returns how many those are. */
+INLINE int64_t list_runs(Opening *opening, const KeyLayout *layout, const Events *events, const Share *shares, int64_t count,
+                         Marks kept, Hashed *restrict heads, KeyRun *restrict runs) {
+    uint32_t *keys = opening->buffers[KEYS].data, made = 0;
+    int64_t listed = 0;
+    for (const Share *share = shares; share < shares + count; share++, events++) {
+        if (!share->labels) continue;
+        int64_t its_keys = make_keys(opening, layout, events, share, kept, keys + made), first = listed;
+        if (its_keys < share->rows) count_marks(kept, share->rows);
+        for (uint32_t i = share->label, row = 0, start = 0, end; i < share->label + share->labels; i++, start = end) {
+            row += events->lengths[i], end = its_keys < share->rows ? marks_before(kept, row) : row;
+            runs[listed] = (KeyRun){made + start, end - start}, heads[listed].hash = i, listed += start < end;
         }
+        for (Labels labels = events->labels; first < listed; first++) heads[first] = hashed_at(&labels, heads[first].hash);
         made += its_keys;
     }
+    return listed;
+}
+
+/* Opens the labels that have yet to be opened, as far as their hashes begin with less than `high`. */
+INLINE Status open_part(Opening *opening, const KeyLayout *layout, Events *events, Share *shares, int64_t count,
+                        uint64_t high, Slices *opened) {
+    Buffer *buffers = opening->buffers;
+    int64_t rows = 0, labels = 0, first = opened->labels->count;
+    for (int64_t at = 0; at < count; rows += shares[at].rows, labels += shares[at++].labels)
+        TRY(move_on(events + at, shares + at, high, opened->labels->text));
+    if (rows >= INT32_MAX) return TOO_MANY_ROWS;
+    uint32_t *slice_of_run;
+    KeyRun *listed;
+    Hashed *heads;
+    TRY(buffer_reserve(&buffers[KEYS], (rows + SPARE_KEYS) * sizeof(uint32_t), 0));
+    TRY(buffer_reserve(&buffers[MARKS], mark_bytes(rows), 0));
+    SCRATCH(heads, &buffers[LABELS], 1 + labels);
+    SCRATCH(listed, &buffers[RUNS], 2 * labels);
+    SCRATCH(slice_of_run, &buffers[SLICES], 3 * labels);
+    labels = list_runs(opening, layout, events, shares, count, marks_in(buffers[MARKS].data, rows), heads + 1, listed);
+    TRY(merge_hashed(heads, labels, &buffers[MERGING], slice_of_run, opened->labels));
+
+    int64_t slices = opened->labels->count - first;
+    uint32_t *next = memset(slice_of_run + labels, 0, 2 * slices * sizeof *next), *lengths = next + slices;
+    KeyRun *runs = listed + labels;
+    for (int64_t i = 0; i < labels; i++) next[slice_of_run[i]]++, lengths[slice_of_run[i]] += listed[i].length;
+    to_starts(next, slices);
+    for (int64_t i = 0; i < labels; i++) runs[next[slice_of_run[i]]++] = listed[i];
     for (int64_t slice = 0, begun = 0, waiting = 0; slice < slices; slice++) {
+        opened->margins[first + slice] = lengths[slice];
         if ((waiting += lengths[slice]) < BATCH_KEYS && slice + 1 < slices) continue;
         const KeyRun *from = runs + (begun ? next[begun - 1] : 0), *end = runs + next[slice];
-        TRY(write_batch(opening, layout, first + begun, slice + 1 - begun, lengths + begun, from, end, waiting));
+        TRY(write_batch(opening, layout, opened->ends + first + begun, slice + 1 - begun, lengths + begun, from, end, waiting));
         begun = slice + 1, waiting = 0;
     }
     return OK;
@@ -253,18 +305,18 @@ Status events_can_open(bool *can) {
     return OK;
 }
 
-/* `slices` has one for each label of all `events`, and they rise within each. */
-VECTORISED Status events_open(Opening *opening, const Events *events, int64_t count, const uint32_t *slices) {
+/* The hashes of the events' labels rise within each, and begin with a number from `low` to below `high`. */
+VECTORISED Status events_open(Opening *opening, Events *events, int64_t count, int64_t low, int64_t high, Slices *opened) {
     KeyLayout layout = key_layout(opening);
-    int64_t slice_count = opening->sizes[opening->slice_mode], rows = 1;
-    Share *shares;
-    SCRATCH(shares, &opening->buffers[CURSORS], count);
-    memset(shares, 0, count * sizeof *shares);
+    Share *shares = calloc(count, sizeof *shares);
+    if (!shares) return NO_MEMORY;
+    int64_t rows = 0;
     for (int64_t at = 0; at < count; at++) rows += events[at].rows;
-    int64_t at_once = larger(1, slice_count * PART_ROWS / rows);
-    for (int64_t first = 0; first < slice_count; first += at_once)
-        TRY(open_part(opening, &layout, events, shares, count, slices, first, smaller(at_once, slice_count - first)));
-    for (int64_t at = 0; at < count; at++)
-        if (shares[at].label + shares[at].labels < events[at].labels) return MALFORMED;
-    return OK;
+    Status status = OK;
+    for (int64_t part = 1, parts = 1 + rows / PART_ROWS; part <= parts && !status; part++)
+        status = open_part(opening, &layout, events, shares, count, low + (high - low) * part / parts, opened);
+    for (int64_t at = 0; at < count; free(shares[at++].unpacked))
+        if (!status && shares[at].row + shares[at].rows != events[at].rows) status = MALFORMED;
+    free(shares);
+    return status;
 }

@@ -1,13 +1,6 @@
-/* A tile's heads in packed bits. stored/file_format.py describes them. */
+#include "heads.h"
+
 #include "packed.h"
-
-enum { LETTERS = 16 };
-
-/* Mirrored in stored/file_format.py. Two packed columns and the letters follow it. */
-typedef struct {
-    uint64_t count_and_mark, plain_bytes, least_label, label_bits, least_length, length_bits;
-    uint8_t letters[LETTERS];
-} HeadsStart;
 
 /* Puts two letters into each byte. It leaves `letter_count` above LETTERS if the text has more. */
 VECTORISED Status heads_pack_text(const uint8_t *text, int64_t size, uint8_t *letters, int64_t *letter_count,
@@ -41,7 +34,6 @@ INLINE const uint8_t *after_column(Packed column, int64_t count) {
     return column.data + (column.bits ? (count * column.bits + 7) / 8 + 8 : 0);
 }
 
-/* `memory` gets the labels' values, then the lengths, and then any text. */
 VECTORISED Status heads_unpack(const uint8_t *part, int64_t count, int64_t is_text, int64_t *restrict memory) {
     HeadsStart start;
     memcpy(&start, part, sizeof start);

@@ -204,7 +204,7 @@ Status open_field(const Ranges *ranges, const uint8_t *records, int64_t rows, in
 }
 
 Status open_end(Opening *opening) {
-    _Static_assert(sizeof opening->buffers == BUFFERS * sizeof(Buffer), "one for each name");
-    for (int i = 0; i < BUFFERS; i++) buffer_free(&opening->buffers[i]);
+    _Static_assert((int)BUFFERS <= OPENING_BUFFERS, "one for each name");
+    for (int i = 0; i < OPENING_BUFFERS; i++) buffer_free(&opening->buffers[i]);
     return OK;
 }

@@ -14,6 +14,8 @@ typedef enum { ADD_EQUALS, COUNT_EQUALS, KEEP_LAST, LIST_SUPERSEDED } Settling;
 /* The bits of `entries`: a sum that is not 0 becomes 1; a sum of 0 is an entry too. */
 enum { BINARY = 1, WITH_ZEROS = 2 };
 
+enum { OPENING_BUFFERS = 7 };
+
 /* Mirrored in blocks/tile_opener.py. Outputs are zeroed, or have room for every row with values of any type. */
 typedef struct {
     int64_t modes, slice_mode, entries, index_bytes, settling, dated_field /* or -1 */;
@@ -33,7 +35,7 @@ typedef struct {
     int64_t *marks_of_void;        /* likewise: for each void row that is left, its number unless that is 1 */
     int64_t value_type, count, repeats, equal_rows, superseded, void_rows;
     double total, absolute, squares, largest;
-    Buffer buffers[5];
+    Buffer buffers[OPENING_BUFFERS];
     Sums sums;
 } Opening;
 
