@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 
+from elastic_cp.protocol.jobs import evacuation
 from elastic_cp.protocol.load import grid_choice, retransmission, shuffler
 from elastic_cp.tensor.scatter.receipts import Receipts, Stretch, Unsent, owed
 from tests.simulation import inputs, users
@@ -144,3 +145,19 @@ def test_a_large_fit_leaves_a_stopping_machine_only_if_it_does_not_end_soon(exch
         assert record.epoch == epoch + moves and not any(event.kind == "failure" for event in record.events)
 
     play(story, reassigning(World(0, 5)))
+
+
+def test_while_failures_keep_coming_the_blocks_are_stored_before_the_search():
+    async def story(world):
+        job, lost = await users.submit(world, exchanges=3), []
+        for epoch in (1, 2):
+            await world.when(in_epoch("CountLabels", epoch))
+            lost.append(followers(world)[epoch])
+            lost[-1].lose_power()
+        await world.when(request("RunTrial"))
+        assert evacuation.are_stored(world.records[job].layout)
+        await finished(world, job)
+        for place in lost:
+            place.start()
+
+    play(story, fine_world(0))

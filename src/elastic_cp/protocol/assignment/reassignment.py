@@ -7,7 +7,7 @@ import statistics
 from collections import Counter
 from typing import Never
 
-from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.controller import Controller, outlives_epochs
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.protocol.assignment import range_assignment
 from elastic_cp.protocol.assignment.holdings import Holdings
@@ -28,6 +28,10 @@ COST_S_A_NODE = 0.003
 """The coordinator's part. Among 499 machines an assignment cost 1.5 s, where a pass took 0.12 s."""
 FALL_A_PERIOD = 2.0
 """Of the residual, which is at most 1 converged."""
+USUAL_PERIODS = 6
+"""That a fit is taken to have left, until it has a residual."""
+FEW_SLICES = 1 / 16
+"""Of all. Under `elastic`, nodes that have second blocks and no more slices than this hold nobody up."""
 JOINING_S = 0.5
 """Machines come in groups, and one assignment can take them all."""
 
@@ -50,13 +54,16 @@ class Pacing:
         self._accepted = self._unevenness([]) if was_weighed else 1.0
         """A placing that left so much, as for want of memory, would leave it again."""
         self._can_join = not was_weighed and len(self._slices) < len(view.blocks)
+        doubled = sum(self._slices[node] for node, count in Counter(view.blocks).items() if count > 1)
+        self._is_slight = outlives_epochs(layout.problem) and 0 < doubled <= FEW_SLICES * self._slices.total()
+        """Then second blocks must first have cost as much as the pause in which they would be handed out."""
         self._known = {node for node in view.usable if not self._members.is_slow(node)} | {*view.workers}
         self._is_preparing = False
         self._uneven_steps, self._lost_s = 0, 0.0
         self._stepped = Signal()
 
     async def before_training(self) -> None:
-        if self._gain() >= range_assignment.LEAST_GAIN:
+        if self._gain() >= range_assignment.LEAST_GAIN and not self._is_slight:
             await self._end_epoch()
 
     async def beside_training(
@@ -84,8 +91,9 @@ class Pacing:
         if self._is_preparing or controller.plan.final or not controller.plan.passes:
             return False
         pass_s = usual_s * self._layout.problem.totals.nnz / max(visited, 1)
-        periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
-        if self._newcomers() or self._can_join:
+        residual = controller.status().get("residual")
+        periods = USUAL_PERIODS if residual is None else 1 + math.log(max(residual, 1), FALL_A_PERIOD)
+        if self._newcomers() or (self._can_join and not self._is_slight):
             return periods * saving_s > COST_PASSES[True] * pass_s + fixed_cost_s(self._view)
         return min(periods * saving_s, self._lost_s) > COST_PASSES[False] * pass_s + fixed_cost_s(self._view)
 

@@ -80,8 +80,9 @@ async def places(view: View, layout: Layout, *, will_reassign: bool = True) -> l
             b for opened in view.opened.values() for b, period in opened.periods.items() if period.goes_on
         }
         on_disk = {block: nodes for block, nodes in on_disk.items() if block not in working}
-    view.blocks = placement.place_blocks(grid.blocks, view.workers, held, on_disk)
-    if will_reassign:
+    grid_choice.place_again(view, grid, held, on_disk)
+    has_spares = len(view.workers) > grid_choice.FEW_NODES and len(set(view.blocks)) == grid.blocks
+    if will_reassign and not has_spares:
         built = {block for block, node in enumerate(view.blocks) if node in held.get(block, ())}
         left = (
             dict.fromkeys(stored, 1.0)

@@ -33,6 +33,8 @@ from elastic_cp.tensor.stored.columns import range_grid
 
 SURVEYED_PIECES = 32
 FINE_BLOCKS_A_NODE, FINE_BLOCK_ROWS, MOST_FINE_BLOCKS = 4, 1_000_000, 512
+FEW_NODES = 32
+"""Among more, a lost node's share is too small for the others to begin again, or to take second blocks."""
 BUILT_WEIGHT = 0.2
 """What is left to do for a block that has all its rows, as a share of what a lost one needs."""
 FAR_WEIGHT = 1.5
@@ -63,11 +65,21 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
     )
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
-        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
+        place_again(view, grid, held, {})
         if _is_fine(view, inputs, grid):
             spread_the_lost(view, grid, left_to_do(view, grid), _tiles_of(inputs, grid))
         check_least_room(view, inputs, grid)
     return grid
+
+
+def place_again(
+    view: View, grid: Grid, held: Mapping[int, Sequence[Member]], on_disk: Mapping[int, Sequence[Member]]
+) -> None:
+    """The leader and the ledger's hosts take a lost block only if no other node is idle."""
+    able = {*view.unburdened, *(node for nodes in held.values() for node in nodes)}
+    takers = [node for node in view.workers if node in able]
+    takers = takers if grid.blocks <= len(takers) else view.workers
+    view.blocks = placement.place_blocks(grid.blocks, takers, held, on_disk)
 
 
 def finer(view: View, inputs: Inputs, grid: Grid) -> Grid | None:
@@ -111,7 +123,7 @@ def _fine_count(view: View, inputs: Inputs, grid: Grid) -> int:
     )
     is_plain = not (spec.grid or grid.bounds or spec.change) and grid.threads == 1
     has_private_slices = grid.counts[grid.slice_mode] == grid.blocks
-    return count if is_plain and has_private_slices and count >= 2 * workers else 0
+    return count if is_plain and has_private_slices and count >= 2 * workers and workers <= FEW_NODES else 0
 
 
 def _is_fine(view: View, inputs: Inputs, grid: Grid) -> bool:

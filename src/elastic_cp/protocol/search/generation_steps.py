@@ -94,9 +94,8 @@ async def _search(view: View, layout: Layout, searchers: list[Searcher], blocks_
             await view.writer.write(commit)
 
     if layout.problem.warm and not found.standings.generations:
-        await blocks_back.wait()
-        found = await _continue(view, layout, searchers)
-    elif absent := stand_ins.to_do_without(view, nodes, rank, found):
+        found = replace(await _continue(view, layout, searchers, blocks_back), absent=found.absent)
+    if not found.standings.done and (absent := stand_ins.to_do_without(view, nodes, rank, found)):
         found = replace(found, absent=absent)
         await view.writer.write(lambda record: replace(record, searches=record.searches | {rank: found}))
     while not found.standings.done:
@@ -124,7 +123,9 @@ async def _saved(view: View, model: Folder) -> Folder:
     return view.folder(f"{model.path}-saved", [{0: stored}])
 
 
-async def _continue(view: View, layout: Layout, searchers: list[Searcher]) -> Found:
+async def _continue(
+    view: View, layout: Layout, searchers: list[Searcher], blocks_back: asyncio.Event
+) -> Found:
     """Counts the earlier patterns. That is the end, unless a search may find better ones."""
     warm, earlier, problem = view.writer.record.warm_start, view.spec.earlier, layout.problem
     assert warm is not None
@@ -132,15 +133,14 @@ async def _continue(view: View, layout: Layout, searchers: list[Searcher]) -> Fo
     count = max(1, problem.totals.nnz // samples.LEAST_COUNTED) if earlier else 1
     searchers = searchers[: min(count, len(view.blocks))]
     rescaling = layout.rescaling(earlier)
+    by_searcher = samples.counting_cuts(problem, layout.alike, [each.block for each in searchers])
+    if {cut.block for cuts in by_searcher for cut in cuts}.intersection(stand_ins.away(view)):
+        await blocks_back.wait()
     calls = [
         view.call(
             node, m.Continue(view.epoch, _setting(view, layout, node, cuts, ()), rows, earlier, rescaling)
         )
-        for (node, _), cuts in zip(
-            searchers,
-            samples.counting_cuts(problem, layout.alike, [each.block for each in searchers]),
-            strict=True,
-        )
+        for (node, _), cuts in zip(searchers, by_searcher, strict=True)
     ]
     if layout.alike and problem.totals.nnz > samples.COUNTED:  # Any of the samples stand for the tensor.
         replies = list((await _most_of(calls, Quorum(len(calls), GRACE))).values())

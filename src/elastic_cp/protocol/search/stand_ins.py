@@ -17,18 +17,18 @@ LEAST_ENTRIES = 12_000_000
 
 def to_do_without(view: View, searchers: Iterable[Member], rank: int, found: Found) -> tuple[int, ...]:
     """Empty if the samples stay as they are, as they must once trials have been compared on them."""
-    layout, away = view.writer.record.layout, _away(view)
+    layout, absent = view.writer.record.layout, away(view)
     if found.standings.generations or any(rank in view.opened[node].trials for node in searchers):
         return ()
     if not (layout and layout.alike and layout.problem.has_private_slices):
         return ()
-    is_little = layout.problem.totals.nnz >= LEAST_ENTRIES and len(away) <= MOST_ABSENT * len(view.blocks)
-    return away if is_little else ()
+    is_little = layout.problem.totals.nnz >= LEAST_ENTRIES and len(absent) <= MOST_ABSENT * len(view.blocks)
+    return absent if is_little else ()
 
 
 def suffice(view: View, absent: Collection[int]) -> bool:
     """Whether samples without those blocks can be drawn at once."""
-    return bool(absent) and set(_away(view)).issubset(absent)
+    return bool(absent) and set(away(view)).issubset(absent)
 
 
 def put_in(cuts: tuple[Cut, ...], absent: Collection[int], blocks: int) -> tuple[Cut, ...]:
@@ -45,9 +45,9 @@ def busy_nodes(view: View) -> set[Member]:
     layout = view.writer.record.layout
     if not layout or layout.epoch == view.epoch.number or layout.problem.totals.nnz < LEAST_ENTRIES:
         return set()
-    busy = {view.blocks[block] for block in _away(view)}
+    busy = {view.blocks[block] for block in away(view)}
     return busy if len(busy) <= MOST_ABSENT * len(set(view.blocks)) else set()
 
 
-def _away(view: View) -> tuple[int, ...]:
+def away(view: View) -> tuple[int, ...]:
     return tuple(block for block, node in enumerate(view.blocks) if block not in view.opened[node].blocks)
