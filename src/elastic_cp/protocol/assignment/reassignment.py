@@ -28,8 +28,6 @@ COST_S_A_NODE = 0.003
 """The coordinator's part. Among 499 machines an assignment cost 1.5 s, where a pass took 0.12 s."""
 FALL_A_PERIOD = 2.0
 """Of the residual, which is at most 1 converged."""
-USUAL_PERIODS = 6
-"""That a fit is taken to have left, until it has a residual."""
 FEW_SLICES = 1 / 16
 """Of all. Under `elastic`, nodes that have second blocks and no more slices than this hold nobody up."""
 JOINING_S = 0.5
@@ -91,8 +89,7 @@ class Pacing:
         if self._is_preparing or controller.plan.final or not controller.plan.passes:
             return False
         pass_s = usual_s * self._layout.problem.totals.nnz / max(visited, 1)
-        residual = controller.status().get("residual")
-        periods = USUAL_PERIODS if residual is None else 1 + math.log(max(residual, 1), FALL_A_PERIOD)
+        periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
         if self._newcomers() or (self._can_join and not self._is_slight):
             return periods * saving_s > COST_PASSES[True] * pass_s + fixed_cost_s(self._view)
         return min(periods * saving_s, self._lost_s) > COST_PASSES[False] * pass_s + fixed_cost_s(self._view)
