@@ -225,6 +225,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The refresh at full size, stage by stage, beside its limit | Stands |
+| [lookups-and-pairs](lookups-and-pairs.md) | Columns that follow from others, in files and datasets | Stands |
 | [the-refresh-on-separate-machines](the-refresh-on-separate-machines.md) | 70 machines, where quicker kernels gained almost nothing | Stands; its aims are missed |
 | [a-year-on-64-machines](a-year-on-64-machines.md) | Adding and fitting 35 billion taps | Stands |
 | [the-refresh-on-16-machines](the-refresh-on-16-machines.md) | The weekly refresh and the cold fit, on free and full links | Stands; its aims are missed |

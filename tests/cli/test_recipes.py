@@ -36,4 +36,6 @@ def test_the_recipes(desk, monkeypatch):  # noqa: F811
     assert (
         len({(rider % 2, kind) for rider, kind in enumerate(names["kinds"])}) == len(set(names["kinds"])) == 2
     )
+    assert names["routes"].summary.total == len(names["journeys"].fetchall())
+    assert "Mill Lane → Northgate" in (desk / "routes.html").read_text()
     assert Result("from-delta").summary.total == len(rows) and "18,000" in answers["inspect"]

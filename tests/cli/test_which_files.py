@@ -149,8 +149,7 @@ def test_files_that_the_machines_copies_lack_are_sent(site, tmp_path, monkeypatc
         assert rows_fitted(submit(site, OWN / "behind"), tmp_path / "out") == 3 * ROWS
         named = submit(site, *(OWN / "behind" / f"{number}.parquet" for number in range(3)))
         assert rows_fitted(named, tmp_path / "named") == 3 * ROWS
-        with pytest.raises(InputError, match=r"2\.parquet"):
-            anomalies(tmp_path / "out", OWN / "behind", ["stop"], cluster=site.cluster)
+        assert anomalies(tmp_path / "out", OWN / "behind", ["stop"], cluster=site.cluster) == []
         with site.without(2), pytest.raises(ElasticError, match="m2"):
             submit(site, OWN / "behind")
 

@@ -30,7 +30,7 @@ def shared(result, folder, **options):
 @pytest.mark.parametrize(
     "mode",
     [
-        *("pass_day_id", "uid_day", "oyster_day", "pan_date", "id_week", "card_type", "fare_id", "origin"),
+        *("pass_day_id", "uid_day", "oyster_day", "pan_date", "id_week", "card_type", "fare_id", "gate"),
         *("start_station", "stations", "Fahrgast", "hour", "weekday", "uid_hour", "15min", "date"),
     ],
 )
@@ -45,7 +45,7 @@ def test_ids_under_any_other_name_are_hidden_until_it_is_named(tmp_path, mode):
 @pytest.mark.parametrize(
     ("mode", "labels", "is_shown"),
     [
-        *((mode, numbered("4900000001{}", 30), True) for mode in ("stop", "Route", "line", "FARE")),
+        *((mode, numbered("4900000001{}", 30), True) for mode in ("stop", "Route", "line", "FARE", "origin")),
         ("hour", list(range(168)), True),
         ("hour_of_week", list(range(168)), True),
         ("Hour of day", numbered("{:02d}", 24), True),
@@ -55,7 +55,7 @@ def test_ids_under_any_other_name_are_hidden_until_it_is_named(tmp_path, mode):
         ("weekday", ["Mon", "Tue", "Ann"], False),
         ("hour", list(range(5000, 5050)), False),
         ("badge_hour", list(range(50)), False),
-        ("origin", list(range(5000, 5050)), False),
+        ("gate", list(range(5000, 5050)), False),
     ],
 )
 def test_what_is_shown_unnamed(tmp_path, mode, labels, is_shown):

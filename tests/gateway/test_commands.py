@@ -121,16 +121,14 @@ def test_an_analyst_goes_from_week_to_week(site, tmp_path):
 
 
 def test_an_analyst_fits_their_own_files_with_any_option(site, tmp_path):
-    pyarrow.csv.write_csv(week(0).rename_columns(["card", "origin", *COLUMNS[2:]]), tmp_path / "own.csv")
+    pyarrow.csv.write_csv(week(0).rename_columns(["card", "gate", *COLUMNS[2:]]), tmp_path / "own.csv")
     (tmp_path / "staff.txt").write_text("C000001\n")
-    (tmp_path / "outages.csv").write_text("origin,start,end\nZoo,2025-03-08 00:00,2025-03-09 00:00\n")
-    lists = "--leave-out", "card=staff.txt", "--unknown", "outages.csv", "--public", "origin"
-    words = "fit", "own.csv", "--modes", "card,origin,tapped_at:hour-of-week", "--rank", 3
+    (tmp_path / "outages.csv").write_text("gate,start,end\nZoo,2025-03-08 00:00,2025-03-09 00:00\n")
+    lists = "--leave-out", "card=staff.txt", "--unknown", "outages.csv", "--public", "gate"
+    words = "fit", "own.csv", "--modes", "card,gate,tapped_at:hour-of-week", "--rank", 3
     site.run("analyst", *words, *lists, "--out", "result", cwd=tmp_path)
     result = Result(tmp_path / "result")
-    assert (
-        result.shape[0] == 599 and result.summary.unknown_in and "Zoo" in result.labels("origin").to_pylist()
-    )
+    assert result.shape[0] == 599 and result.summary.unknown_in and "Zoo" in result.labels("gate").to_pylist()
     assert site.of("other").job(result.summary.job).export(tmp_path / "other").exported_modes == (
         "hour-of-week",
     )

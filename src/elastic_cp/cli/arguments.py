@@ -15,6 +15,13 @@ from click.exceptions import Exit as Exit
 
 from elastic_cp.errors import require_local
 
+RUNNING = "Where and how it runs"
+SECTIONS = (
+    *("Arguments", "Options", "Which rows and columns", "How the files are written", "Model", RUNNING),
+    "Tuning (chosen and adapted unless given)",
+)
+"""Of a command's help, with an analyst's first."""
+
 
 class Option(NamedTuple):
     """In an annotation. A switch may be named `--yes/--no`. By default the parameter's name is the flag."""
@@ -76,7 +83,7 @@ class Command(click.Command):
                 rows += [(declared.section, own) for own in [parameter.get_help_record(ctx)] if own]
             elif declared.help:
                 rows.append(("Arguments", (parameter.human_readable_name, declared.help)))
-        write_sections(formatter, rows)
+        write_sections(formatter, sorted(rows, key=lambda row: (*SECTIONS, row[0]).index(row[0])))
 
 
 def write_sections(formatter: click.HelpFormatter, rows: Sequence[tuple[str, tuple[str, str]]]) -> None:

@@ -1,7 +1,7 @@
 """The command that says which components each label follows."""
 
 import warnings
-from typing import Annotated
+from typing import Annotated, Any
 
 import elastic_cp
 from elastic_cp.cli import later_input
@@ -9,13 +9,16 @@ from elastic_cp.cli import parameters as p
 from elastic_cp.cli.arguments import Argument, Option
 from elastic_cp.cli.clusters import Memory
 from elastic_cp.cli.job_display import watching
-from elastic_cp.cli.output import answer, answer_json, say
+from elastic_cp.cli.output import answer, answer_json, answer_table, say
 from elastic_cp.errors import STALL_TIMEOUT_S
 
 
 def assign(
     result_dir: p.ResultDir,
-    out: Annotated[str, Option(help="A new folder for the Parquet files.")],
+    out: Annotated[str | None, Option(help="A new folder for the Parquet files.")] = None,
+    summary: Annotated[
+        bool, Option("--summary", help="Print how many riders have each component as their largest.")
+    ] = False,
     inputs: Annotated[
         list[str] | None,
         Argument(metavar="[INPUT...]", help="Fit these labels against the result's other modes."),
@@ -43,10 +46,11 @@ def assign(
         mode = mode_to_assign(result)
         say(f"assigning the labels of {mode} (--mode chooses another)")
     with watching(cluster) as on_status, warnings.catch_warnings(record=True) as notes:
-        elastic_cp.assign(
+        found: Any = elastic_cp.assign(
             result,
             inputs or None,
             out=out,
+            summary=summary,
             mode=mode,
             since=since,
             until=until,
@@ -64,7 +68,14 @@ def assign(
         )
     for note in notes:
         say(str(note.message))
-    if as_json:
+    if summary and as_json:
+        answer_json(found.to_pylist())
+    elif summary:
+        rows = (
+            [own["component"] or "(no count)", own["name"], f"{own['riders']:,}"] for own in found.to_pylist()
+        )
+        answer_table(["COMPONENT", "NAME", "RIDERS"], rows)
+    elif as_json:
         answer_json({"out": str(out)})
     else:
         answer(str(out))

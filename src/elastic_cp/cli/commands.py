@@ -82,6 +82,7 @@ ALL = Group(
             "export": "results.export",
             "verify": "results.verify",
             "report": "results.report",
+            "table": "results.table",
             "assign": "assign_command.assign",
             "changes": "analysis.changes",
             "anomalies": "results.anomalies",

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import elastic_cp
 from elastic_cp.cli import parameters as p
-from elastic_cp.cli.arguments import Exit, Option
+from elastic_cp.cli.arguments import RUNNING, Exit, Option
 from elastic_cp.cli.clusters import Memory
 from elastic_cp.cli.job_display import advising, announce, showing_stalls, watching
 from elastic_cp.cli.output import NOT_CONVERGED, answer, answer_json, say
@@ -26,7 +26,8 @@ def fit(
     flags: p.FitFlags,
     rank: p.Rank = None,
     nodes: Annotated[
-        int | None, Option(help="Of the local cluster. Default: suited to the input and the machine.")
+        int | None,
+        Option(section=RUNNING, help="Of the local cluster. Default: suited to the input and the machine."),
     ] = None,
     memory: Memory = None,
     cluster: Annotated[str | None, Option(help=p.CLUSTER_HELP + " Default: start a local one.")] = None,
@@ -35,7 +36,8 @@ def fit(
     upload: p.Upload = None,
     stall_timeout: p.StallTimeout = STALL_TIMEOUT_S,
     work_dir: Annotated[
-        Path | None, Option(help="Where the local cluster keeps its files. Default: beside the result.")
+        Path | None,
+        Option(section=RUNNING, help="Where the local cluster keeps its files. Default: beside the result."),
     ] = None,
     as_json: p.Json = False,
 ) -> None:

@@ -6,7 +6,7 @@ import typing
 from pathlib import Path
 from typing import Annotated, Literal
 
-from elastic_cp.cli.arguments import Argument, Flags, Option
+from elastic_cp.cli.arguments import RUNNING, SECTIONS, Argument, Flags, Option
 from elastic_cp.client.input_names import CLUSTER_VARIABLE
 from elastic_cp.client.options import Options
 from elastic_cp.errors import InputError
@@ -41,41 +41,53 @@ OtherSpellings = Annotated[
 ]
 WarmStart = Annotated[str | None, Option(help="Start from this result, matching rows by label.")]
 Submitter = Annotated[
-    str | None, Option(metavar="NAME", help="Whose share of the cluster it uses. Default: your login.")
+    str | None,
+    Option(section=RUNNING, metavar="NAME", help="Whose share of the cluster it uses. Default: your login."),
 ]
-Priority = Annotated[bool, Option("--priority", help="Start before other jobs, and get most of the cores.")]
+Priority = Annotated[
+    bool, Option("--priority", section=RUNNING, help="Start before other jobs, and get most of the cores.")
+]
 Upload = Annotated[
     bool | None,
-    Option(help="Send the files to the cluster. Default: if its nodes cannot see some of them."),
+    Option(
+        section=RUNNING, help="Send the files to the cluster. Default: if its nodes cannot see some of them."
+    ),
+]
+Names = Annotated[
+    str | None, Option(metavar="FILE", help="Your own names for components, in columns component and name.")
 ]
 DatedBy = Annotated[str | None, Option(metavar="COLUMN", help=_DATED_BY_HELP)]
 StallTimeout = Annotated[
-    float, Option(min=0, metavar="SECONDS", help="Give up, with exit status 4, on a stall this long.")
+    float,
+    Option(
+        section=RUNNING, min=0, metavar="SECONDS", help="Give up, with exit status 4, on a stall this long."
+    ),
 ]
 
-_input = functools.partial(Option, section="Input")
-_model = functools.partial(Option, section="Model")
-_tuning = functools.partial(Option, section="Tuning (chosen and adapted unless given)")
+_choosing, _input, _model, _running, _tuning = (
+    functools.partial(Option, section=own) for own in SECTIONS[2:]
+)
 
 
 class ReadingFlags(Flags):
     modes: Annotated[
         str | None,
-        _input(
+        _choosing(
             metavar="A,B,C",
             help="The columns that are modes. COLUMN:hour-of-week (or 15min, hour, weekday, date, week, "
             "month) makes one from timestamps, and DATE+TIME:hour-of-week from two columns. "
+            "ORIGIN+DESTINATION makes one of a pair. "
             "Default: all but the value.",
         ),
     ] = None
     value: Annotated[
         str | None,
-        _input(
+        _choosing(
             metavar="COLUMN", help="Default: the column `value` or `count`; with neither, each row counts 1."
         ),
     ] = None
     count_rows: Annotated[
-        bool, _input("--count-rows", help="Each row counts 1, whatever the columns are named.")
+        bool, _choosing("--count-rows", help="Each row counts 1, whatever the columns are named.")
     ] = False
     shape: Annotated[
         str | None,
@@ -114,7 +126,9 @@ class ReadingFlags(Flags):
     ] = None
     key: Annotated[
         str | None,
-        _input(metavar="A,B", help="The columns that identify a row. Of rows with one key, the last counts."),
+        _choosing(
+            metavar="A,B", help="The columns that identify a row. Of rows with one key, the last counts."
+        ),
     ] = None
     order: Annotated[
         str | None,
@@ -146,21 +160,30 @@ class ReadingFlags(Flags):
     ] = None
     unknown: Annotated[
         str | None,
-        _input(metavar="FILE", help="What was not observed, such as outages: station,start,end[,weight]."),
+        _choosing(metavar="FILE", help="What was not observed, such as outages: station,start,end[,weight]."),
     ] = None
     closed: Annotated[
         str | None,
-        _input(metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."),
+        _choosing(
+            metavar="DATES", help="Dates that rightly have no rows, such as sun,2024-12-24..2024-12-26."
+        ),
     ] = None
     leave_out: Annotated[
         list[str] | None,
-        _input(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
+        _choosing(metavar="MODE=FILE", help="Leave out the rows of the labels in this file, one a line."),
     ] = None
     where: Annotated[
         list[str] | None,
-        _input(
+        _choosing(
             metavar="COLUMN=A,B",
             help="Keep only these rows. Also COLUMN!=A, COLUMN=@FILE and time:weekday=mon..fri. Repeatable.",
+        ),
+    ] = None
+    lookup: Annotated[
+        list[str] | None,
+        _choosing(
+            metavar="COLUMN=FILE",
+            help="A table whose first column has this column's labels. Its others become columns too.",
         ),
     ] = None
     dated_by: Annotated[str | None, _input(metavar="COLUMN", help=_DATED_BY_HELP)] = None
@@ -183,6 +206,8 @@ class ReadingFlags(Flags):
                 values[name] = values[name].split(",")
         if self.leave_out:
             values["leave_out"] = files_by_mode("--leave-out", self.leave_out)
+        if self.lookup:
+            values["lookup"] = files_by_mode("--lookup", self.lookup)
         for name in ("shape", "grid"):
             if values.get(name) is not None:
                 values[name] = _sizes(name, values[name])
@@ -192,8 +217,8 @@ class ReadingFlags(Flags):
 
 
 class _PeriodFlags(Flags):
-    since: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
-    until: Annotated[str | None, _input(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
+    since: Annotated[str | None, _choosing(metavar="YYYY-MM-DD", help="The first date to keep.")] = None
+    until: Annotated[str | None, _choosing(metavar="YYYY-MM-DD", help="The last date to keep.")] = None
 
 
 class _PublicFlags(ReadingFlags):
@@ -228,11 +253,12 @@ class RefreshFlags(_PublicFlags):
     read_alike: Annotated[
         bool, Option("--read-alike", help="The warm start has the same kinds of rows, whatever its filters.")
     ] = False
+    names: Names = None
     seed: Annotated[int, _model(help="Of the random start.")] = 0
     time_limit: Annotated[
         float | None, _model(metavar="SECONDS", help="Stop fitting after this long, converged or not.")
     ] = None
-    name: Annotated[str | None, Option(help="Shown in `status` and on the dashboard.")] = None
+    name: Annotated[str | None, _running(help="Shown in `status` and on the dashboard.")] = None
     submitter: Submitter = None
     priority: Priority = False
     method: Annotated[Method, _tuning(help="How workers exchange rows.")] = "elastic"
@@ -251,7 +277,8 @@ class FitFlags(_PeriodFlags, RefreshFlags):
 def files_by_mode(option: str, given: list[str]) -> dict[str, str]:
     lists = {mode: path for mode, _, path in (each.partition("=") for each in given) if path}
     if len(lists) < len(given):
-        raise InputError(f"{option} takes one file for a mode, as in card=cards.txt")
+        example = "station=districts.csv" if option == "--lookup" else "card=cards.txt"
+        raise InputError(f"{option} takes one file for a mode, as in {example}")
     return lists
 
 

@@ -3,6 +3,7 @@
 import time
 import warnings
 from collections.abc import Collection
+from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import elastic_cp
@@ -77,12 +78,26 @@ def report(
     public: _Public = None,
     show_mode: Annotated[list[str] | None, Option(metavar="MODE", help="As --public, for one mode.")] = None,
     hide_mode: Annotated[list[str] | None, Option(metavar="MODE", help="Leave this mode out too.")] = None,
+    names: p.Names = None,
 ) -> None:
     """Write one self-contained HTML page that shows each component."""
     result, named, hide = elastic_cp.Result(result_dir), _names(public) + (show_mode or []), hide_mode or ()
-    page = result.report(out, public=named, hide=hide)
+    page = result.report(out, public=named, hide=hide, names=names)
     _say_hidden(result.hidden_modes(named), result.exported_modes, hide, result.withheld_labels(named, hide))
     answer(str(page))
+
+
+def table(
+    result_dir: p.ResultDir,
+    out: Annotated[Path, Option(metavar="FILE", help="The table to write, as .csv or .parquet.")],
+    public: _Public = None,
+    names: p.Names = None,
+) -> None:
+    """Write the public modes as one long table, for a spreadsheet or a BI tool."""
+    result, named = elastic_cp.Result(result_dir), _names(public)
+    result.table(out, public=named, names=names)
+    _say_hidden(result.hidden_modes(named), result.exported_modes, (), result.withheld_labels(named))
+    answer(str(out))
 
 
 def strip(

@@ -4,7 +4,6 @@ import datetime
 import math
 import os
 import re
-import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, time
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypedDict, TypeVar, cast
@@ -13,6 +12,7 @@ import msgspec
 
 from elastic_cp.client.filters import Condition, conditions, time_of_day
 from elastic_cp.client.lists import read_lists
+from elastic_cp.client.wording import LONGEST_NAME, is_one_line
 from elastic_cp.errors import InputError
 from elastic_cp.model.problem import Method
 
@@ -20,7 +20,6 @@ if TYPE_CHECKING:
     from elastic_cp.tensor.source import InputOptions
 
 MAX_RANK = 256
-LONGEST_NAME = 100
 MOST_RANKS = 12
 """The job's record in the ledger lists the files of a version for each."""
 Location: TypeAlias = str | os.PathLike[str]
@@ -61,6 +60,10 @@ class Options(TypedDict, total=False):
     closed: Sequence[date | str] | None
     leave_out: Mapping[str, Location | Iterable[object]] | None
     where: Where
+    lookup: Mapping[str, Any] | None
+    """By column, a file or a table in any form that `fit` takes."""
+    names: Any
+    """Such a file or table, or a mapping like `{"c0": "Commuters"}`."""
     day_starts: time | str | None
     week_starts: str | None
     unknown: Any
@@ -90,6 +93,8 @@ _CHECKED_AS: dict[str, Any] = {
     "closed": list[date] | None,
     "where": list[Condition] | None,
     "day_starts": str | None,
+    "lookup": list[dict[str, Any]] | None,
+    "names": dict[int, str] | None,
 }
 _DAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 _LISTS = ("as_text", "key", "public", "fix")
@@ -135,6 +140,10 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
 
                 days = spelled_out(_listed(value), values.get("since"), values.get("until"))
                 plain = [_day(flag, day) for day in days]
+            if value is not None and name in ("lookup", "names"):
+                from elastic_cp.client import small_tables  # It imports Arrow.
+
+                plain = (small_tables.read_lookups if name == "lookup" else small_tables.read_names)(value)
             plain = _week_start(value) if value is not None and name == "week_starts" else plain
             plain = _listed(value) if value is not None and name in _LISTS else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())
@@ -151,7 +160,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     if (values.get("since") or date.min) > (values.get("until") or date.max):
         raise InputError("--since is after --until, so no date would be left")
     for name in ("name", "submitter"):
-        if len(text := values.get(name) or "") > LONGEST_NAME or _has_controls(text):
+        if not is_one_line(values.get(name) or ""):
             raise InputError(f"--{name} takes one line of up to {LONGEST_NAME} characters")
     if values.get("count_rows") and values.get("value"):
         raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
@@ -211,11 +220,6 @@ def _week_start(given: object) -> str:
             f"its number, as in sunday=0 or sunday=1; not {given!r}"
         )
     return days[0] + sign + number
-
-
-def _has_controls(text: str) -> bool:
-    """They would reach other people's terminals."""
-    return any(unicodedata.category(letter) in ("Cc", "Cs") for letter in text)
 
 
 def several(given: Iterable[T] | T) -> list[T]:

@@ -1,7 +1,10 @@
-"""Quantities as people read them."""
+"""Quantities and names as people read them."""
 
 import datetime
 import re
+import unicodedata
+
+LONGEST_NAME = 100
 
 
 def duration(seconds: float) -> str:
@@ -28,3 +31,8 @@ def in_natural_order(name: str) -> list[tuple[str, int]]:
 
 def moment(unix_s: float) -> str:
     return datetime.datetime.fromtimestamp(unix_s, datetime.UTC).strftime("%Y-%m-%d %H:%M:%S UTC")
+
+
+def is_one_line(text: str) -> bool:
+    """Of a name's length. Control characters would reach other people's terminals."""
+    return len(text) <= LONGEST_NAME and all(unicodedata.category(own) not in ("Cc", "Cs") for own in text)

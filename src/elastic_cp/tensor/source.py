@@ -18,6 +18,7 @@ from elastic_cp.tensor.days.calendar import TIME_PARTS, DayHours, date_of, joine
 from elastic_cp.tensor.days.counts import DayCounts, tallied
 from elastic_cp.tensor.input.columns import listed_dates
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
+from elastic_cp.tensor.input.lookups import Lookup
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.input.zones import ZoneRules
 from elastic_cp.tensor.labelling import left_out
@@ -149,6 +150,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     leave_out: tuple[tuple[str, str], ...] = ()
     """Modes, each with the labels whose rows are left out, as `left_out.packed` gives them."""
     where: tuple[Filter, ...] = ()
+    lookup: tuple[Lookup, ...] = ()
     repeated_filters: tuple[int, ...] = ()
     """Of a job: the numbers of its dataset's filters that it was given too, and need not apply."""
     borrowed: tuple[str, ...] = ()
@@ -196,6 +198,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             "multiline": bool(values.get("multiline") or trusts_quotes),
             "trust_quotes": trusts_quotes,
             "leave_out": lists,
+            "lookup": values.get("lookup") or (),
             "reader_edition": READER_EDITION,
         }
         return msgspec.convert({**values, **own}, InputOptions)
@@ -369,6 +372,8 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     """The reverse: all are like `6:07:04`."""
     evidence: Evidence | None = None
     """`merge_schemas` removes it."""
+    derived_from: tuple[str, ...] = ()
+    """The column that it is looked up by, or the two that it is a pair of."""
 
     @property
     def source(self) -> str:
@@ -377,6 +382,11 @@ class Mode(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def sources(self) -> tuple[str, ...]:
         return (self.source, self.clock_column) if self.clock_column else (self.source,)
+
+    @property
+    def read_from(self) -> tuple[str, ...]:
+        """The stored columns that it needs."""
+        return self.derived_from or self.sources
 
 
 class Schema(msgspec.Struct, frozen=True, kw_only=True):

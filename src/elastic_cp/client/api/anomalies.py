@@ -18,7 +18,7 @@ from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.forwarding import forwarded
-from elastic_cp.client.api.margins import later_reading, margin_of, sum_here, sum_on
+from elastic_cp.client.api.margins import later_reading, margin_of, sum_again
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, Where, several
@@ -61,7 +61,7 @@ def anomalies(
     """The cells of the modes in `by` whose counts in `data` are far from the result's, worst first.
 
     `data` is in any form that `fit` takes. It is read with the result's options, but for its period: here, or
-    by the nodes of `cluster`, which must see it. Unless both have dates, it must be as long as the result's.
+    by the nodes of `cluster` if they see it. Unless both have dates, it must be as long as the result's.
     With `baselines`, which are results of more weeks, the mean of all is expected. Days that `data` does
     not cover are named in a `DaysLeftOut` warning.
 
@@ -115,7 +115,7 @@ def anomalies(
         if earlier is not None and isinstance(tried[0], str):
             raise InputError(f"{refusal}: {tried[0]}; without --earlier the result's own sums judge")
         own_rows = [each if isinstance(each, Rows) else None for each in tried]
-        later = Rows(reading, margin, partial(_summed_again, result, paths, summed, cluster), paths)
+        later = Rows(reading, margin, partial(sum_again, cluster, paths, result=result, asked=summed), paths)
         alike, inputs = [], []
         for each, own in zip(results, own_rows, strict=True):
             if read_alike or is_read_alike(each, own, result, later, options, asked.modes):
@@ -136,14 +136,6 @@ def _erased_since(result: ResultFolder, paths: list[str], cluster: Cluster | Non
     return max(0, cluster.dataset(read.name).show().erased_rows - read.erased_rows.rows) / (
         summary.nnz + summary.repeats
     )
-
-
-def _summed_again(
-    result: ResultFolder, paths: list[str], asked: Question, cluster: Cluster | None, options: InputOptions
-) -> Margin:
-    if cluster:
-        return sum_on(cluster, paths, options, result, asked)
-    return sum_here(local_files(paths), options, result.modes, asked, is_refit=True)
 
 
 def _is_of_delta(result: ResultFolder) -> bool:
@@ -184,13 +176,15 @@ def _own_rows(
             options = replace(options, since=options.since or since, until=options.until or until)
         if dataset_in(paths):
             options = summary.dated_as_fitted(options)
-        elif not (files := local_files(paths) if summary.dataset else _own_files(result, paths)):
+        if not (
+            cluster
+            if dataset_in(paths)
+            else local_files(paths)
+            if summary.dataset
+            else _own_files(result, paths)
+        ):
             raise _NotHere
-        elif cluster is None:
-            return sum_here(files, options, result.modes, asked, is_refit=True)
-        if cluster is None:
-            raise _NotHere
-        return sum_on(cluster, paths, options, result, asked)
+        return sum_again(cluster, paths, options, result, asked)
 
     total, why_not = summary.total or result.weights.sum(), "it cannot be read here"
     for paths in filter(None, [own, *(each for each in places if each != own)]):

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 
 from elastic_cp import objects
 from elastic_cp.client.api import temporary_jobs
@@ -19,11 +20,13 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location, Where
-from elastic_cp.client.results.assignment import require_counts, write_assignment, writers_for
+from elastic_cp.client.results.assignment import require_counts, sizes_of, write_assignment, writers_for
 from elastic_cp.client.results.staging_folder import staged
+from elastic_cp.client.scratch import working_folder
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError
 from elastic_cp.model.losses import loss_named
+from elastic_cp.resources import work_folder
 
 
 @forwarded()
@@ -31,7 +34,8 @@ def assign(
     result: Result | Location,
     data: Any = None,
     *,
-    out: Location,
+    out: Location | None = None,
+    summary: bool = False,
     mode: str | None = None,
     since: date | str | None = None,
     until: date | str | None = None,
@@ -46,19 +50,25 @@ def assign(
     upload: bool | None = None,
     stall_timeout: float = STALL_TIMEOUT_S,
     on_status: OnStatus | None = None,
-) -> Path | str:
+) -> Path | str | pa.Table:
     """Writes a new folder of Parquet: `label`, `component`, `member_of`, `count` and `c0`, `c1`, ...
 
     `mode` is by default the longest that may be people, or else the longest that is not a time.
     Without `data` these are the result's own labels. With it, its labels are fitted on a cluster against the
     result's other modes, which do not move. `data` is read with the result's options, and the remaining
     arguments are those of `fit`.
+
+    With `summary` it returns a table of `component`, `name` and `riders`, which counts each label once, for
+    its largest component. `out` may then be left out.
     """
+    if out is None and not summary:
+        raise InputError("give --out for each label's row, or --summary for the components' sizes")
     with objects.patience(stall_timeout):
         fixed = FixedResult(result.location if isinstance(result, Result) else result, mode)
     if isinstance(result, Result) and fixed.summary.identity != result.summary.identity:
         raise InputError(f"{result.location} was overwritten after it was opened; open it again")
-    loss, folder = loss_named(fixed.summary.loss_name), os.fspath(out) if objects.is_url(out) else Path(out)
+    loss = loss_named(fixed.summary.loss_name)
+    folder = None if out is None else os.fspath(out) if objects.is_url(out) else Path(out)
     if not loss.nonnegative:
         raise InputError(
             f"{fixed.location} has the {loss.name} loss, whose components are not counts to assign"
@@ -76,14 +86,17 @@ def assign(
     with (
         objects.patience(stall_timeout),
         contextlib.ExitStack() as at_last,
-        staged(folder, overwrite=False) as staging,
-        writers_for(fixed, fixed.assigned) as mapped,
+        staged(folder, overwrite=False) if folder else working_folder(work_folder()) as staging,
+        writers_for(fixed, fixed.assigned) if folder else contextlib.nullcontext() as mapped,
     ):
+
+        def answer(rows: Result, unit: float = 1.0) -> Path | str | pa.Table:
+            if mapped:
+                write_assignment(rows, fixed.assigned, staging / "result", mapped, unit)
+            return sizes_of(rows, fixed.assigned, fixed.summary.component_names, unit) if summary else folder
+
         if data is None:
-            write_assignment(
-                fixed, fixed.assigned, staging / "result", mapped, 1 / float(loss.model_for(np.ones(())))
-            )
-            return folder
+            return answer(fixed, 1 / float(loss.model_for(np.ones(()))))
         cluster = cluster or cluster_of_dataset(data)
         with temporary_jobs.deleted_if_failed(cluster, on_status) as watch:
             fitted = fit(
@@ -109,5 +122,4 @@ def assign(
         at_last.callback(temporary_jobs.delete, cluster, fitted.summary.job)
         for note in fitted.summary.notes_on_dark_rows:
             warnings.warn(note, stacklevel=2)
-        write_assignment(fitted, fixed.assigned, staging / "result", mapped)
-    return folder
+        return answer(fitted)

@@ -27,6 +27,9 @@ from elastic_cp.client.results.table_files import check_table_file, write_table_
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY
+from elastic_cp.tensor.input.columns.derived import looked_up
+from elastic_cp.tensor.input.lookups import Lookup, giving
+from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.sums.tables import HOUR
 
 COMPONENT, LISTED = "component", "listed"
@@ -62,18 +65,22 @@ def changes(
     result = result if isinstance(result, Result) else Result(result)
     path = None if out is None else check_table_file(out, LISTED)
     by = result.summary.names.called(by) or by.strip().lower()
-    if by not in (*result.modes, COMPONENT, "weekday", "hour"):
+    lookup = None if by in result.modes else _lookup_giving(by, result, options.get("lookup"))
+    if lookup and data is None:
+        options.pop("lookup", None)
+    mode = (result.summary.names.called(lookup.column) if lookup else None) or by
+    if mode not in (*result.modes, COMPONENT, "weekday", "hour"):
         public = [mode for mode in result.modes if not why_hidden(result, mode)]
         raise InputError(f"--by takes {COMPONENT} or one public mode, of {', '.join(public)}")
-    if by in result.modes and (why := why_hidden(result, by)):
-        raise InputError(f"the labels of {by} are not compared: {why}")
+    if mode in result.modes and (why := why_hidden(result, mode)):
+        raise InputError(f"the labels of {mode} are not compared: {why}")
     named = checked(result.rank, Options(since=options.pop("since", None), until=options.pop("until", None)))
     since, until = (msgspec.convert(named.get(name), date | None) for name in ("since", "until"))
     if data is not None:
         options |= Options(since=since if _ends_just_before(result, since) else None, until=until)
         options["time_limit"] = options.get("time_limit") if by == COMPONENT else _ONLY_LOADED_S
         cluster = cluster or cluster_of_dataset(data)
-        omit = [mode for mode in result.modes if are_riders(mode) and mode != by]
+        omit = [own for own in result.modes if are_riders(own) and own != by]
         if cluster and nodes is None and by != COMPONENT:
             with connected(cluster) as own:
                 own.wait_for_ledger(stall_timeout)
@@ -101,7 +108,10 @@ def changes(
             temporary_jobs.delete(cluster, result.summary.job)
     elif given := [name for name, own in options.items() if own]:
         raise InputError(f"--{given[0].replace('_', '-')} is for reading INPUT, and none is given")
-    table = _table(result, by, _compared(result, by, since, until))
+    found = _counted(result, since, until)
+    table = _table(
+        result, by, _by_groups(result, found, mode, lookup, by) if lookup else _compared(result, found, by)
+    )
     if path:
         write_table_file(path, [table], LISTED)
     return table
@@ -116,13 +126,35 @@ def _ends_just_before(result: Result, since: date | None) -> bool:
     return bool(since and dates and timedelta(0) < since - dates[-1] <= timedelta(DAYS_A_WEEK))
 
 
-def _compared(result: Result, by: str, since: date | None, until: date | None) -> Comparison:
+def _lookup_giving(by: str, result: Result, given: Any) -> Lookup | None:
+    own = InputOptions.for_new_job(checked(result.rank, Options(lookup=given))).lookup
+    return giving(by, own or result.summary.reading().lookup)
+
+
+def _by_groups(result: Result, found: Counted, mode: str, lookup: Lookup, by: str) -> Comparison:
+    """A withheld label counts for no group, or the others' figures would give its own away."""
+    if mode not in found.modes:
+        raise CannotTell(f"the result has no sums by {mode}; fit with --modes that have {by}")
+    labels = found.sides.sums.labels[mode].as_text().to_arrow()
+    is_shown = were_shown(result, mode, labels)
+    groups = np.array(looked_up(lookup, by, labels, result.summary.reading()).to_pylist())
+    for at in np.flatnonzero(is_shown & (groups == "")):
+        raise InputError(lookup.lacking(labels[at].as_py(), by))
+    for note in () if is_shown.all() else notes_on_withheld(result, set(result.modes) - {mode}):
+        warnings.warn(f"the table leaves out {note}", stacklevel=3)
+    return found.grouped(mode, np.where(is_shown, groups, "").tolist())
+
+
+def _counted(result: Result, since: date | None, until: date | None) -> Counted:
     if (period := observed_by(result).period).dates:
         until = until or ends_of(result.summary, period)[1]
         since = since or max(until - timedelta(DAYS_A_WEEK - 1), period.dates[0])
     elif since or until:
         raise CannotTell("the result has no dates, so --since and --until choose nothing; omit them")
-    found = counted(result, since, until)
+    return counted(result, since, until)
+
+
+def _compared(result: Result, found: Counted, by: str) -> Comparison:
     if by in found.modes or by == COMPONENT:
         return found.compared(by)
     return _by_time(result, found, by)

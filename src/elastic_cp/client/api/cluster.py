@@ -15,7 +15,7 @@ import msgspec
 
 from elastic_cp import objects
 from elastic_cp.client import scratch
-from elastic_cp.client.api import public, refresh
+from elastic_cp.client.api import component_names, public, refresh
 from elastic_cp.client.api import warm_start as warm
 from elastic_cp.client.api.bridge import Bridge, Errands
 from elastic_cp.client.api.datasets import Dataset, change_of_add, telling_large_drops
@@ -256,6 +256,7 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
             own = {name: getattr(reading, name) for name in sayable}
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)
+        notes |= component_names.notes_on(values.get("names") or {}, earlier)
         data = given_cells(data) if settings.only_given else data
         # A file may gain the index 0 on the user's word, where the earlier rows are only a start.
         is_told = values.get("first_index") == 0 and not (settings.fix or assigned)
@@ -446,7 +447,7 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
         from elastic_cp.protocol.query.scheduler import run_query  # A fit's client need not import it.
 
         if not (self.config.is_local or named_by(tuple(paths))):
-            Comparison(self._control, self._run, paths).require_seen()
+            Comparison(self._control, self._run, paths).require_seen(self.config)
         options = self._with_zone_rules(self._control, options, named_by(tuple(paths)))
         return self._bridge.run(run_query(self._control, paths, options, work), errands)
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from elastic_cp.client.api import public, warm_start
+from elastic_cp.client.api import component_names, public, warm_start
 from elastic_cp.client.api.exported_sums import fetched_sums, files_of_sums
 from elastic_cp.client.api.label_facts import with_label_facts
 from elastic_cp.client.api.previous import previous_files, with_earlier_labels
@@ -142,6 +142,7 @@ def _summary_of_the_load(record: JobRecord) -> Summary:
         fit=0.0,
         rank=spec.settings.rank,
         weights=[],
+        component_names=component_names.recorded_in(spec),
         modes=modes,
         typed_modes={
             mode.name: "bytes" if mode.as_hex else "integers"

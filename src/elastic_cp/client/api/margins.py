@@ -10,6 +10,7 @@ from elastic_cp import resources
 from elastic_cp.client.anomalies.findings import CellsLeftOut
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster, connected
+from elastic_cp.client.api.own_files import OnlyHere
 from elastic_cp.client.api.warm_start import require_lists
 from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, checked, with_list_read
@@ -62,13 +63,14 @@ def margin_of(
     asked: Question,
     cluster: Cluster | Location | None,
 ) -> Margin:
-    """Summed here, or by the nodes of `cluster`."""
-    if (cluster := cluster or cluster_of_dataset(paths)) is None:
+    """Summed here, or by the nodes of `cluster` if they have the input."""
+    margin = None
+    if cluster := cluster or cluster_of_dataset(paths):
+        with connected(cluster) as nodes:
+            margin = _sum_on(nodes, paths, options, result, asked)
+    if margin is None:
         manifests.check_here(paths, files := local_files(paths), options)
         margin = sum_here(files, options, result.modes, asked, loss=result.summary.loss_name)
-    else:
-        with connected(cluster) as nodes:
-            margin = sum_on(nodes, paths, options, result, asked)
     if not dataset_in(paths):  # Only its sum knows which of the filters it has yet to apply.
         options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     period = replace(InputOptions.for_new_job({}), since=options.since, until=options.until)
@@ -81,14 +83,26 @@ def margin_of(
     return margin
 
 
-def sum_on(
-    cluster: Cluster, paths: list[str], options: InputOptions, result: ResultFolder, asked: Question
+def sum_again(
+    cluster: Cluster | None, paths: list[str], options: InputOptions, result: ResultFolder, asked: Question
 ) -> Margin:
+    """Of input that has passed its checks before."""
+    margin = _sum_on(cluster, paths, options, result, asked) if cluster else None
+    return margin or sum_here(local_files(paths), options, result.modes, asked, is_refit=True)
+
+
+def _sum_on(
+    cluster: Cluster, paths: list[str], options: InputOptions, result: ResultFolder, asked: Question
+) -> Margin | None:
+    """None if only this machine has the input. Summing it here is quicker than sending it."""
     from elastic_cp.protocol.query.margins import sum_margin
 
     options = replace(options, modes=options.modes or result.modes) if dataset_in(paths) else options
     work = partial(sum_margin, result.modes, asked.modes, asked.clock, result.summary.loss_name)
-    return cluster.query(paths, options, work)
+    try:
+        return cluster.query(paths, options, work)
+    except OnlyHere:
+        return None
 
 
 def sum_here(

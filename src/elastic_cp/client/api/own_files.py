@@ -32,6 +32,10 @@ START_PATIENCE_S = 30.0
 _CHOOSE = "--upload fits this machine's files alone, and --no-upload the cluster's"
 
 
+class OnlyHere(InputError):
+    """This machine has all of the input, and the nodes lack some."""
+
+
 class Comparison:
     def __init__(
         self, control: Control, run: Callable[[Coroutine[Any, Any, Any]], Any], patterns: Sequence[str]
@@ -78,10 +82,10 @@ class Comparison:
         self._require_no_more(searches, lacking, config.file.declaration())
         return files
 
-    def require_seen(self) -> None:
+    def require_seen(self, config: ClusterConfig) -> None:
         """For work that sends nothing. It will itself find the machines that are down."""
         if self._own and (lacking := self._lacking(found := self._look())) and not found.is_open:
-            raise InputError(
+            raise (OnlyHere if self.files_to_send(config) else InputError)(
                 f"only this machine has {some(lacking, 1)}, and the nodes must see all of the input. "
                 "Copy it into one of the cluster's data folders, or leave out --cluster"
             )

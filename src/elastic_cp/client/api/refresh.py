@@ -5,10 +5,13 @@ from collections.abc import Iterator, Mapping
 from datetime import date, timedelta
 from typing import Any, cast
 
+import msgspec
+
 from elastic_cp.client.api.job import Job
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.options import Location, Options, checked_date, settled
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.tensor.input.lookups import Lookup, giving
 
 MOST_WEEKS = 520
 _OF_THE_FILES = (
@@ -63,19 +66,30 @@ def divided(options: Options, earlier: Result | None, *, is_first: bool) -> tupl
         known = (*_OF_THE_FILES, "dated_by", "modes", *(() if has_value else ("value", "count_rows")))
         of_add = {name: own for name in known if (own := getattr(reading, name))} | of_add
     if is_first and of_add.get("modes"):
-        of_add["modes"] = _with_filtered_columns(of_add["modes"], given.get("where") or [])
+        lookups = msgspec.convert(given.get("lookup", ()), list[Lookup])
+        lookups = lookups or list(earlier.summary.reading().lookup if earlier else ())
+        of_add["modes"] = _stored_columns(of_add["modes"], given.get("where") or [], lookups)
     of_fit = {
         name: value for name, value in given.items() if name in _OF_BOTH or name not in _ONLY_OF_THE_ADD
     }
     return cast(Options, of_add), cast(Options, of_fit)
 
 
-def _with_filtered_columns(modes: list[str], where: list[Mapping[str, Any]]) -> list[str]:
+def _stored_columns(modes: list[str], where: list[Mapping[str, Any]], lookups: list[Lookup]) -> list[str]:
+    def sources(name: str) -> list[str]:
+        return (
+            [lookup.column]
+            if (lookup := giving(name, lookups))
+            else [name]
+            if ":" in name
+            else name.split("+")
+        )
+
     def columns(mode: str) -> set[str]:
         return set(mode.strip().lower().partition(":")[0].split("+"))
 
-    stored = list(modes)
-    for name in (own["name"] for own in where):
+    stored = list(dict.fromkeys(source for mode in modes for source in sources(mode)))
+    for name in (source for own in where for source in sources(own["name"])):
         stored += [name] * (not any(columns(name) & columns(mode) for mode in stored))
     return stored
 

@@ -9,8 +9,9 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp import objects
+from elastic_cp.client.api.component_names import renamed
 from elastic_cp.client.indices import counted_as
-from elastic_cp.client.options import Location, several
+from elastic_cp.client.options import Location, checked, several
 from elastic_cp.client.results import frames, remote, stripped_copy
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld
@@ -70,11 +71,12 @@ class Result(ResultFolder):
         public: Sequence[str] = (),
         show: Sequence[str] = (),
         hide: Sequence[str] = (),
+        names: Any = None,
     ) -> Path | str:
         """Writes the HTML report, by default into the result. `show` is another word for `public`."""
         from elastic_cp.client.pages.report import report_page
 
-        named = self._with_public(public, show)
+        named = self._with_public(public, show)._with_names(names)
         page = report_page(named, hidden_modes(named, several(hide)))
         target = f"{self.location}/{REPORT}" if path is None else path
         if objects.is_url(target):
@@ -83,6 +85,22 @@ class Result(ResultFolder):
             return url
         write_whole(Path(target), page, is_report, "report", self.check_unchanged)
         return Path(target)
+
+    def table(
+        self, out: Location | None = None, *, public: Sequence[str] = (), names: Any = None
+    ) -> pa.Table:
+        """The public modes as one long table: `component`, `name`, `mode`, `label`, `share` and `count`.
+
+        `out` names a .csv or .parquet file to write it to.
+        """
+        from elastic_cp.client.pages.flat_table import SHARE, flat_table
+        from elastic_cp.client.results.table_files import write_table_file
+
+        named = self._with_public(public)._with_names(names)
+        table = flat_table(named, hidden_modes(named))
+        if out is not None:
+            write_table_file(out, [table], SHARE)
+        return table
 
     def strip(
         self,
@@ -96,6 +114,12 @@ class Result(ResultFolder):
         """Copies the result without private modes, those in `omit`, and components of a few riders."""
         named = self._with_public(public)
         return just_written(out, stripped_copy.strip(named, out, several(omit), all_components, overwrite))
+
+    def _with_names(self, given: Any) -> Self:
+        named, own = copy.copy(self), checked(self.rank, {"names": given})["names"] or {}
+        names = renamed(self.summary.component_names, own, self.rank)
+        named.summary = replace(self.summary, component_names=names)
+        return named
 
     def _with_public(self, *given: Sequence[str]) -> Self:
         """As if its job had named these modes too."""

@@ -26,7 +26,7 @@ def table(result: ResultFolder) -> str:
     """Notebooks are passed on, so it has no private label."""
     hidden = hidden_modes(result)
     components = _profiles(result, [mode for mode in result.modes if mode not in hidden])
-    names = names_of(components, are_shares=result.nonnegative)
+    names = names_of(components, result.summary.component_names, are_shares=result.nonnegative)
     rows = zip(result.components, names, result.weights, map(leaders_of, components), strict=True)
     return render("notebook.html", result=result, rows=rows, hidden=hidden)
 
@@ -42,7 +42,7 @@ def figure(result: ResultFolder, modes: Sequence[str], numbers: Sequence[int]) -
     if not numbers or not set(numbers).issubset(range(result.rank)):
         raise InputError(f"components are numbers from 0 to {result.rank - 1}, not {list(numbers)}")
     components = _profiles(result, modes)
-    names = names_of(components, are_shares=result.nonnegative)
+    names = names_of(components, result.summary.component_names, are_shares=result.nonnegative)
     shape = len(numbers), len(components[0])
     with pyplot.rc_context({"text.parse_math": False, "text.usetex": False, "font.size": 8}):
         inches = np.multiply(_PANEL_INCHES, shape[::-1])

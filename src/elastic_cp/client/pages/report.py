@@ -75,7 +75,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
 
     dated = whole.summary.dated_by if whole.summary.dates else None
     shares, changed = _shares(summary.weights), changes(whole, summary, hidden)
-    names = names_of(by_component, are_shares=result.nonnegative)
+    names = names_of(by_component, summary.component_names, are_shares=result.nonnegative)
     components = []
     for number, name in enumerate(result.components):
         own = by_component[number]

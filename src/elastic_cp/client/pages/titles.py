@@ -16,14 +16,17 @@ _SPANS = {
 }
 
 
-def names_of(components: Sequence[Sequence[Profile]], *, are_shares: bool) -> list[tuple[str, str]]:
-    """Each one's title, and a label that tells it from the others of that title."""
+def names_of(
+    components: Sequence[Sequence[Profile]], given: Sequence[str], *, are_shares: bool
+) -> list[tuple[str, str]]:
+    """Each one's title, and a label that tells it from the others of that title. A given name comes first."""
     titles = [_title_of(own) if are_shares else "" for own in components]
     marks: dict[int, str] = {}
     for title in set(titles):
         numbers = [number for number, own in enumerate(titles) if own == title]
         marks.update(zip(numbers, _marks_of([components[number] for number in numbers]), strict=True))
-    return [(title, marks[number]) for number, title in enumerate(titles)]
+    named = {number: (name, "") for number, name in enumerate(given) if name}
+    return [named.get(number, (title, marks[number])) for number, title in enumerate(titles)]
 
 
 def _title_of(own: Sequence[Profile]) -> str:

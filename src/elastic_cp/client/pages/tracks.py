@@ -100,7 +100,9 @@ def tracks_page(stages: Sequence[Stage]) -> str:
 def _titles(result: ResultFolder) -> list[str]:
     hidden = hidden_modes(result)
     signs = {mode: signs_of(result, mode) for mode in result.modes if mode not in hidden}
-    names = names_of(profiles_by_component(result, signs), are_shares=result.nonnegative)
+    names = names_of(
+        profiles_by_component(result, signs), result.summary.component_names, are_shares=result.nonnegative
+    )
     return [": ".join(filter(None, words)) for words in names]
 
 

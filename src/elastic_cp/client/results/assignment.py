@@ -84,11 +84,30 @@ def _write(factor: Factor, components: Sequence[str], weights: Array, paths: dic
         write_synced(path, sink.getvalue())
 
 
-def _batch(names: Sequence[str], labels: pa.Array, counts: Array) -> pa.RecordBatch:
-    """`counts` has a row for each component. A label with no count has no component."""
-    totals, most, largest = counts.sum(axis=0), counts.max(axis=0), np.zeros(len(labels), np.int32)
+def sizes_of(result: ResultFolder, mode: str, names: Sequence[str], unit: float = 1.0) -> pa.Table:
+    """How many labels have each component as their largest. A last row has any that have no count."""
+
+    def counted(rows: Array) -> Array:
+        counts = rows.T * (unit * result.weights)[:, None]
+        largest = np.where(counts.sum(axis=0) > 0, _largest(counts), result.rank)
+        return np.bincount(largest, minlength=result.rank + 1)
+
+    sizes = np.sum(result.map_parts(mode, counted), axis=0)
+    given: list[str | None] = [name or None for name in names] or [None] * result.rank
+    columns = {"component": [*result.components, None], "name": pa.array([*given, None], pa.string())}
+    return pa.table({**columns, "riders": sizes})[: result.rank + bool(sizes[-1])]
+
+
+def _largest(counts: Array) -> Array:
+    most, largest = counts.max(axis=0), np.zeros(counts.shape[1], np.int32)
     for component in reversed(range(len(counts))):  # `argmax` would turn the whole array first.
         largest[counts[component] == most] = component
+    return largest
+
+
+def _batch(names: Sequence[str], labels: pa.Array, counts: Array) -> pa.RecordBatch:
+    """`counts` has a row for each component. A label with no count has no component."""
+    totals, largest = counts.sum(axis=0), _largest(counts)
     has_count = pa.py_buffer(np.packbits(totals > 0, bitorder="little"))
     components = pa.Array.from_buffers(pa.int32(), len(largest), [has_count, pa.py_buffer(largest)])
     own, rows = np.divmod(np.flatnonzero(memberships(counts)).astype(np.int32), len(labels))

@@ -85,6 +85,20 @@ class Counted:
             raise CannotTell(f"the result has no sums by {by[1:]} on both sides; give the input")
         return self._compared(labels, sums, np.broadcast_to(observed, sums.shape), squares, tables)
 
+    def grouped(self, mode: str, groups: Sequence[str]) -> Comparison:
+        """By the groups of a mode's labels. An empty one leaves its label out.
+
+        So that a group has the same members on both sides, one that missed a day is left out of that weekday.
+        """
+        (sums, observed), slots = self.sides.summed(mode), self.sides.slots
+        counts = np.stack([observed[:, slots == slot].all(axis=1) for slot in slots], axis=1)
+        names, rows = np.unique(groups, return_inverse=True)
+        totals, members = np.zeros((2, len(names), len(slots)))
+        np.add.at(totals, rows, sums * counts)
+        np.add.at(members, rows, counts)
+        kept = names != ""
+        return self._compared(names[kept].tolist(), totals[kept], members[kept] > 0, self.worth, None)
+
     def _compared(
         self,
         labels: Sequence[object],

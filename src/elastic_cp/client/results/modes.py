@@ -4,10 +4,13 @@ Rules, in this order:
 - A mode that was made from timestamps is what `--modes` asked for.
 - Labels that are dates, or the names of days, are those under any name.
 - Plain integers are times only by the mode's name. Days and hours of the week also need `--week-starts`.
+- Other labels are drawn as a curve if they are times of day, or a run of numbers that is named for a time or
+  along which the components vary smoothly.
 - Hours are those of a week if the name says so, or if they pass the end of a second day and no other mode
   tells the day. Days need a 0 or a 7 among them, unless `--week-starts` gives the first one's number.
 """
 
+import re
 from collections.abc import Sequence
 from typing import Any, Literal
 
@@ -29,10 +32,12 @@ from elastic_cp.tensor.days.calendar import (
     Time,
 )
 from elastic_cp.tensor.factor_files import LABEL
+from elastic_cp.tensor.labelling.shown import is_public_by_name
 
 DAYS = tuple(name[:3] for name in DAY_NAMES)
 MOST_IN_A_MIX = 10
 MOST_IN_A_SERIES = 750
+OF_TIME = "hour weekday minute slot timeslot interval time day week month"
 
 Kind = Literal["week", "series", "mix", "top"]
 """How a page draws the mode."""
@@ -183,10 +188,25 @@ def kind_of(result: ResultFolder, mode: str) -> Kind:
         return "top"
     if time == "hour-of-week":
         return "week"
-    is_in_order = is_among(mode, "hour") and _largest(result, mode) < np.inf
-    if time or is_in_order or is_of_dates(result, mode):
+    if time or is_of_dates(result, mode) or _is_in_order(result, mode):
         return "series"
     return "mix" if size <= MOST_IN_A_MIX and result.nonnegative else "top"
+
+
+def _is_in_order(result: ResultFolder, mode: str) -> bool:
+    labels = result.labels(mode)
+    if not pa.types.is_integer(labels.type):
+        return all(re.fullmatch(r"\d\d:\d\d(:\d\d)?", str(label)) for label in labels.to_pylist())
+    if is_among(mode, "hour") and _largest(result, mode) < np.inf:
+        return True
+    if len(labels) <= MOST_IN_A_MIX or is_public_by_name(mode, ()):
+        return False
+    return is_among(mode, OF_TIME) or _is_smooth(result.matrix(mode)[pc.sort_indices(labels).to_numpy()])
+
+
+def _is_smooth(rows: Array) -> bool:
+    """By von Neumann's ratio, which is near 2 for rows in a random order."""
+    return bool(np.square(np.diff(rows, axis=0)).sum() < np.square(rows - rows.mean(axis=0)).sum() / 2)
 
 
 def label_text(label: Any, time: Time | None, numbering: Numbering = FROM_MONDAY) -> str:

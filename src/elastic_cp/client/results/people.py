@@ -10,7 +10,7 @@ import numpy as np
 
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import why_hidden
-from elastic_cp.client.results.modes import time_of
+from elastic_cp.client.results.modes import MOST_IN_A_SERIES, OF_TIME, time_of
 from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.privacy import RIDERS
 from elastic_cp.client.results.spread import HEAVY_SHARE, spread_of
@@ -45,7 +45,9 @@ def mode_to_assign(result: ResultFolder) -> str:
 
 
 def _is_time(result: ResultFolder, mode: str) -> bool:
-    return bool(result.summary.made_from(mode)[1] or time_of(result, mode) or is_among(mode, "hour weekday"))
+    is_short = result.shape[result.mode_index(mode)] <= MOST_IN_A_SERIES
+    is_named = is_among(mode, OF_TIME if is_short else "hour weekday")
+    return bool(result.summary.made_from(mode)[1] or time_of(result, mode) or is_named)
 
 
 def makers_of(result: ResultFolder) -> list[str]:

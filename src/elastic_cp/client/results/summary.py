@@ -211,6 +211,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     best_ranks: list[int] = []
     """Those that no other is shown to beat. Empty if some rank had not ended, and before format 5."""
     weights: list[float]
+    component_names: list[str] = []
     modes: list[str]
     public: list[str] = []
     typed_modes: dict[str, Literal["integers", "bytes"]] | None = None
@@ -446,9 +447,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         summary, filters = self.without_dates_of(omit), msgspec.to_builtins(self.filters_without(omit))
         summary = summary.with_labels(lambda mode, labels: [mode not in omit] * len(labels))
         unknown = self.options.get("unknown") and self.options["unknown"] | {"packed": None}
+        lookup = [own | {"packed": None} for own in self.options.get("lookup", ())]
+        lists = {"leave_out": withheld, "where": filters, "unknown": unknown, "lookup": lookup}
         return replace(
             summary,
-            options=summary.options | {"leave_out": withheld, "where": filters, "unknown": unknown},
+            options=summary.options | lists,
             omitted_modes=[mode for mode in self.modes if mode in omit],
             events=self.events_without_paths(),
             inputs=[],
@@ -502,6 +505,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             rank=len(left),
             omitted_components=[number for number in fitted if number not in left],
             weights=kept(self.weights),
+            component_names=kept(self.component_names),
             spread=spread,
         )
 

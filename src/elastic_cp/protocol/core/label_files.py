@@ -24,6 +24,7 @@ from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Source, Spec, Upload
 from elastic_cp.tensor.input import path_labels
+from elastic_cp.tensor.input.lookups import Lookup
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import Filter, InputFile, InputOptions
 
@@ -45,6 +46,7 @@ class Lists(msgspec.Struct, frozen=True):
     leave_out: tuple[tuple[str, str], ...] = ()
     unknown: Unknown | None = None
     unlisted: str = ""
+    lookup: tuple[Lookup, ...] = ()
 
     @staticmethod
     def of(options: InputOptions) -> "Lists":
@@ -144,6 +146,7 @@ def bare(options: InputOptions) -> InputOptions:
         tuple((mode, FILED) for mode, _ in options.leave_out),
         unknown and replace(unknown, packed=FILED, pruned="") if unknown and unknown.packed else unknown,
         options.unlisted and FILED,
+        tuple(replace(own, packed=FILED) for own in options.lookup),
     ).put_in(options)
 
 

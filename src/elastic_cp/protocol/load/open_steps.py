@@ -30,6 +30,8 @@ def long_mode_of(inputs: Inputs, spec: Spec) -> int | None:
     if inputs.dataset is None or spec.partition != "hash":
         return None
     modes, column = inputs.schema.modes, inputs.dataset.schema.modes[inputs.dataset.long_mode].source.lower()
+    if any(len(mode.derived_from) > 1 or column in mode.derived_from for mode in modes):
+        return None  # Their labels are in no list of the tiles.
     for at, mode in enumerate(modes):
         fits_grid = not spec.grid or (
             len(spec.grid) == len(modes)

@@ -45,7 +45,8 @@ def guessed_cells(dataset: DatasetRecord, job: JobRecord) -> float:
     except InputError:  # The job's first epoch says so.
         return math.inf
     long_column = stored.modes[dataset.long_mode].source.lower()
-    return math.inf if any(mode.source.lower() == long_column for mode in modes) else USUAL_CELLS
+    is_long = (mode.source.lower() == long_column or len(mode.derived_from) > 1 for mode in modes)
+    return math.inf if any(is_long) else USUAL_CELLS
 
 
 def _rows_between(dataset: DatasetRecord, options: InputOptions) -> int:

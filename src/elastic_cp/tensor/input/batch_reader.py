@@ -16,6 +16,7 @@ from elastic_cp.tensor.input.access import readable
 from elastic_cp.tensor.input.columns import date_column, doubts, samples
 from elastic_cp.tensor.input.columns.agreement import merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema, dates_among
+from elastic_cp.tensor.input.columns.derived import with_derived
 from elastic_cp.tensor.input.columns.rows import FirstBad, batches
 from elastic_cp.tensor.input.files import SMALL_BYTES, full_hash, refuse_twins, suspected_twins, unchanged
 from elastic_cp.tensor.input.formats import PARQUET, open_table, table_suffix
@@ -71,7 +72,7 @@ def read_whole(piece: Piece, schema: Schema, options: InputOptions, first_bad: F
 def read_schema(file: InputFile, options: InputOptions) -> Schema | None:
     """What one file says of the tensor, or None if it has no rows. Pass the results to `merge_schemas`."""
     with unchanged(file):
-        table = _with_partitions(open_table(file.path, options), file)
+        table = _extended(open_table(file.path, options), file, options)
         schema = choose_schema(table, options)
         return _with_others(schema, table, options) if schema and schema.modes else schema
 
@@ -80,7 +81,7 @@ def read_joined_schema(files: Sequence[InputFile], options: InputOptions) -> Sch
     """What a run of small files says, or None if each must be asked."""
     with suppress(InputError):
         joined, lines = small_files.joined(files, options)
-        table = _with_partitions(joined, files[0])
+        table = _extended(joined, files[0], options)
         schema = choose_schema(table, options)
         cells = _first_cells(table)
         is_whole = all(len(own) == sum(lines) for own in cells.values())
@@ -133,7 +134,7 @@ def read_piece(
     if not 0 <= piece < file.pieces:
         raise ValueError(f"{file.path} has no piece {piece}")
     with unchanged(file):
-        table = _with_partitions(open_table(file.path, options), file)
+        table = _extended(open_table(file.path, options), file, options)
         if table.rows:
             yield from batches(table, piece, schema, options, first_bad, also)
 
@@ -145,7 +146,7 @@ def is_worth_asking_ahead(file: InputFile) -> bool:
 
 def ask_ahead(file: InputFile, piece: int, schema: Schema, options: InputOptions) -> None:
     """Has the disk begin on a piece that is read soon."""
-    used = {name.lower() for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.sources}
+    used = {name.lower() for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.read_from}
     used.add((schema.value or "").lower())
     with readable(file.path):
         table = open_table(file.path, options)
@@ -158,7 +159,7 @@ def read_joined(
     """The rows of a run of small files, or None if each must be read by itself."""
     try:
         joined, lines = small_files.joined(files, options)
-        table = _with_partitions(joined, files[0])
+        table = _extended(joined, files[0], options)
         found = list(batches(table, 0, schema, options, first_bad))
     except InputError:
         return None
@@ -209,5 +210,5 @@ def _needs_each_file(mode: Mode) -> bool:
     return bool(lost_zeros or evidence.counts_rows or len(set(meanings)) < len(meanings))
 
 
-def _with_partitions(table: Table, file: InputFile) -> Table:
-    return PartitionedTable(table, file.partitions) if file.partitions else table
+def _extended(table: Table, file: InputFile, options: InputOptions) -> Table:
+    return with_derived(PartitionedTable(table, file.partitions) if file.partitions else table, options)

@@ -10,6 +10,7 @@ CLOCKS = {"hour": HOURS_A_WEEK, "hour-of-week": HOURS_A_WEEK, "15min": 4 * HOURS
 PUBLIC_TIMES = CLOCKS | {
     "hour-of-day": 2 * HOURS_A_DAY,
     "quarter-hour": 4 * HOURS_A_WEEK,
+    **dict.fromkeys(("slot", "time-slot", "timeslot"), 12 * HOURS_A_DAY),
     "weekday": DAYS_A_WEEK,
     "day-of-week": DAYS_A_WEEK,
 }

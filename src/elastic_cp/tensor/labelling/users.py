@@ -13,7 +13,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.source import Schema
 
-SHOWN_BY_NAME = ("station", "stop", "route", "line", "fare")
+SHOWN_BY_NAME = ("station", "stop", "route", "line", "fare", "origin", "destination", "origin+destination")
 HANDFUL = 10
 """Fewer riders than this are a handful."""
 MOST_LABELS = 100_000
@@ -22,7 +22,9 @@ _ENTRIES_AT_ONCE = 1 << 16
 
 
 def counted_modes(schema: Schema, slice_mode: int) -> list[int]:
-    named = [number for number, mode in enumerate(schema.modes) if mode.name.lower() in SHOWN_BY_NAME]
+    """What is made only from such columns, as a station's district is, counts too."""
+    names = ({*(mode.derived_from or [mode.name.lower()])} for mode in schema.modes)
+    named = [number for number, own in enumerate(names) if own.issubset(SHOWN_BY_NAME)]
     return [] if slice_mode in named or schema.modes[slice_mode].time_part else named
 
 

@@ -11,6 +11,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.input.columns.derived import paired
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
@@ -89,6 +90,7 @@ class Coded:
         dark_before = window.seen.dark_rows
         self._kept = [(cut, window.rows(0, cut)) for cut in cuts]
         self._numbers: dict[int, Array] = {}
+        self._pairs: dict[Mode, tuple[Array, Labels]] = {}
         self.seen = replace(window.seen, dark_rows=window.seen.dark_rows - dark_before)
         self._dropped = window.dropped - before
         window.seen = replace(window.seen, counts=DayCounts())
@@ -100,7 +102,11 @@ class Coded:
 
     def codes(self, mode: Mode) -> Array:
         """Each row's place in `labels` and `times`."""
-        if (column := self.question.column_of(mode)) is not None:
+        columns = self.question.columns_of(mode)
+        return self._pair(mode)[0] if len(columns) > 1 else self._codes(columns[0])
+
+    def _codes(self, column: int | None) -> Array:
+        if column is not None:
             return self._column(column)
         starts = pairwise(offsets_of(np.array([len(cut.labels) for cut, _ in self._kept])))
         parts = []
@@ -111,11 +117,26 @@ class Coded:
 
     def labels(self, mode: Mode) -> Labels:
         """Some may have no row, and a part of the time may repeat."""
-        if (column := self.question.column_of(mode)) is None:
-            return Labels.concatenate([cut.labels for cut, _ in self._kept])
-        if mode.time_part:
+        if len(columns := self.question.columns_of(mode)) > 1:
+            return self._pair(mode)[1]
+        if mode.time_part and columns[0] is not None:
             return Labels.from_arrow(time_labels(self.times(mode), mode.time_part))
-        return self._lists[column]
+        return self.question.labels_of(mode, self._labels(columns[0]))
+
+    def _labels(self, column: int | None) -> Labels:
+        return (
+            Labels.concatenate([cut.labels for cut, _ in self._kept])
+            if column is None
+            else self._lists[column]
+        )
+
+    def _pair(self, mode: Mode) -> tuple[Array, Labels]:
+        if mode not in self._pairs:
+            codes, labels = paired(
+                *((self._codes(at), self._labels(at).to_arrow()) for at in self.question.columns_of(mode))
+            )
+            self._pairs[mode] = codes, Labels.from_arrow(labels)
+        return self._pairs[mode]
 
     def times(self, mode: Mode) -> Array:
         return np.asarray(self._lists[self.question.column_of(mode) or 0].values * QUARTER_S)

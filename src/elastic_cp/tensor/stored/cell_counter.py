@@ -22,7 +22,8 @@ def columns_of_cells(question: Question, modes: Sequence[Mode]) -> dict[str, int
     schema, columns = question.schema, {}
     dated = schema.dated_mode and question.column_of(schema.dated_mode)
     for mode in modes:
-        if (column := question.column_of(mode)) is None or (mode.time_part and column != dated):
+        column, *second = question.columns_of(mode)
+        if column is None or second or (mode.time_part and column != dated):
             return None
         columns[axis_of(mode)] = column
     return None if schema.value or len(set(columns.values())) < len(columns) else columns
@@ -38,6 +39,8 @@ class CellCounter:
             listed = window.lists[column].take(codes := codes[codes != LEFT_OUT])
             if axis == QUARTERS:
                 listed = Labels(first_quarters(listed.values, modes))
+            else:
+                listed = window.question.labels_of(next(own for own in modes if axis_of(own) == axis), listed)
             places[column] = np.zeros(len(window.lists[column]) + 1, np.int64)
             labels[axis], places[column][codes] = listed.in_hash_order()
             if axis == QUARTERS:  # So that a week's cells lie together.
@@ -58,7 +61,7 @@ class CellCounter:
     def needs_heads(self) -> bool:
         """Whether the long column's labels may leave rows out, or are counted for a filter."""
         question = self._window.question
-        is_a_mode = None in map(question.column_of, question.schema.modes)
+        is_a_mode = any(None in question.columns_of(mode) for mode in question.schema.modes)
         return (
             is_a_mode
             or None in question.sifted

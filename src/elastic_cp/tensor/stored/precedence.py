@@ -34,14 +34,14 @@ _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "as
 """They decided what the stored rows are."""
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
 _EDITIONS = ("reader_edition", "dataset_edition")
-_OF_ONE_JOB = ("leave_out", "keeps_times", "unlisted")
+_OF_ONE_JOB = ("leave_out", "lookup", "keeps_times", "unlisted")
 _BORROWED = ("dated_by", "day_starts", "key", "order", "timezone")
 _OF_THE_CELLS = (*_SAID_WHEN_NEEDED, "columns")
 _GATHERED = ("closed", "unknown", "dated_by", "week_starts", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
     *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "order", "multiline"),
-    *("trust_quotes", "trust_lone_quotes", "where", "day_starts", "week_starts", "unknown"),
+    *("trust_quotes", "trust_lone_quotes", "where", "lookup", "day_starts", "week_starts", "unknown"),
 )
 """What a warm start takes from a result, unless its command says otherwise."""
 HANDED_ON_WITH_THE_MODES = ("modes", "columns", "first_index", "shape", "dated_by")
@@ -53,6 +53,8 @@ def options_of_add(
     """`columns` are None for the first add."""
     if given.since or given.until:
         raise InputError("an add takes all the rows of its files; --since and --until are for the fit")
+    if given.lookup:
+        raise InputError("an add stores the files' own columns; --lookup is for the fit")
     given = _with_times_as_filters(given, given.modes or stored.modes or ())
     given = replace(given, modes=given.modes and tuple(_by_column(given.modes).values()), keeps_times=True)
     if columns is None:

@@ -12,12 +12,14 @@ from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
 from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
+from elastic_cp.tensor.input.columns.derived import with_derived
 from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.input.lookups import Lookup
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema, latest_headers
 
-_ASKED = ("modes", "leave_out", "where", "keeps_times", "reader_edition")
-_SOME_TIME_S = 1_700_000_001
+_ASKED = ("modes", "leave_out", "where", "lookup", "keeps_times", "reader_edition")
+_SOME_TIME_S, _SOME_LABEL = 1_700_000_001, "label"
 
 
 def refuse_dates_among_times(found: Found, columns: Schema | None) -> None:
@@ -123,12 +125,14 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
         **{field: getattr(options, field) for field in _ASKED},
         count_rows=True,
     )
-    found = choose_schema(sample, asked)
+    found = choose_schema(with_derived(sample, _without_rows(asked)), asked)
     assert found is not None
     file = InputFile(path=sample.path, size=0, mtime_ns=0, fingerprint="", pieces=1, rows=1)
     found = merge_schemas([(file, found)], asked)
 
     def of_the_dataset(mode: Mode) -> Mode:
+        if mode.derived_from:
+            return replace(mode, evidence=None)
         stored = columns.mode_called(mode.source)
         if stored is None or _reading(stored) != _reading(mode):
             have, asked = ",".join(map(usual_mode, columns.modes)), "+".join(mode.sources)
@@ -145,10 +149,21 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     if (options.since or options.until) and not columns.dated_mode:
         raise InputError(f"{sample.path}: --since and --until need a column of dates or timestamps")
     modes, filters = (tuple(map(of_the_dataset, own)) for own in (found.modes, found.filters))
+    listed = (own for own in modes for name, _ in options.leave_out if own.name.lower() == name.lower())
+    for pair in (own.derived_from for own in (*filters, *listed) if len(own.derived_from) > 1):
+        raise InputError(f"{sample.path}: rows are not chosen by a pair; filter by {' and by '.join(pair)}")
     others = {*columns.unstored, *(mode.source.lower() for mode in columns.modes)}
     others -= {mode.source.lower() for mode in modes}
     schema = Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))
     return date_column.of_job(schema, columns, options)
+
+
+def _without_rows(options: InputOptions) -> InputOptions:
+    """With lookups that know the sample's label."""
+    cells = ([[_SOME_LABEL]] * (1 + len(own.gives)) for own in options.lookup)
+    return replace(
+        options, lookup=tuple(Lookup.of(own.column, own.gives, next(cells)) for own in options.lookup)
+    )
 
 
 class _Sample(Table):
@@ -162,7 +177,7 @@ class _Sample(Table):
         }
         for mode in columns.modes:
             kind = pa.date32() if mode.whole_days else pa.time32("s") if mode.undated else time.type
-            self._cells[mode.source] = time.cast(kind) if mode.time_part else text_array(["label"])
+            self._cells[mode.source] = time.cast(kind) if mode.time_part else text_array([_SOME_LABEL])
         self.types, self.rows, self.pieces = {name: own.type for name, own in self._cells.items()}, 1, 1
 
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:

@@ -20,7 +20,7 @@ from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.empty_cells import IS_VOID, NO_VALUE, SPAN, bit_of
-from elastic_cp.tensor.input.columns import date_column, selection
+from elastic_cp.tensor.input.columns import date_column, derived, selection
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, time_labels
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling import filtered_users
@@ -39,6 +39,7 @@ from elastic_cp.tensor.stored.columns import (
     undated_bit,
 )
 from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, common_codes
+from elastic_cp.tensor.stored.lookup_check import LookupCheck
 from elastic_cp.tensor.tiles.tile import Tile
 
 LEFT_OUT = 2**32 - 1
@@ -113,7 +114,7 @@ class Question(msgspec.Struct, frozen=True, dict=True):
             *self.rivals,
             *self.unfitted,
             *self.other_times,
-            *map(self.column_of, self.schema.modes),
+            *(column for mode in self.schema.modes for column in self.columns_of(mode)),
             *self.dark_clock,
         }
         return sorted(column for column in wanted if column is not None)
@@ -132,7 +133,8 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         modes = (*self.schema.modes, *(own for own in self.schema.filters if own.time_part))
         if self.dated and (self.options.since or self.options.until or self.dark_clock):
             modes = (*modes, self.dated)
-        return sum({self.bit_of(self.column_of(mode)) for mode in modes}) + NO_VALUE * bool(self.schema.value)
+        bits = {self.bit_of(column) for mode in modes for column in self.columns_of(mode)}
+        return sum(bits) + NO_VALUE * bool(self.schema.value)
 
     @functools.cached_property
     def filtered(self) -> int:
@@ -152,9 +154,21 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         return bit_of(self.dataset.long_mode if column is None else names.index(self.columns[column].name))
 
     def column_of(self, mode: Mode) -> int | None:
-        """That of its labels or quarters. None for the long column."""
-        coded = ((at, own) for at, own in enumerate(self.columns) if own.role in ("label", "quarter"))
-        return next((at for at, own in coded if own.name.lower() == mode.source.lower()), None)
+        """That of its labels or quarters, or of those that it is looked up by. None for the long column."""
+        return self.columns_of(mode)[0]
+
+    def columns_of(self, mode: Mode) -> list[int | None]:
+        """Two for a pair."""
+        coded = {
+            own.name.lower(): at for at, own in enumerate(self.columns) if own.role in ("label", "quarter")
+        }
+        return [coded.get(name.lower()) for name in mode.derived_from or [mode.source]]
+
+    def labels_of(self, mode: Mode, stored: Labels) -> Labels:
+        """From those of its one column. They differ if it is looked up."""
+        if not mode.derived_from:
+            return stored
+        return Labels.from_arrow(derived.of_stored(mode, stored.to_arrow(), self.options))
 
 
 class Window:
@@ -197,6 +211,7 @@ class Window:
             [at for at, own in tables.items() if (own == LEFT_OUT).any()] for tables in self.codes
         ]
 
+        self._lookups = LookupCheck(question.schema, question.options, question.column_of, self.lists)
         self._darkness = darkness_of(question.schema, question.options) if question.options.unknown else None
         self._dark_codes: dict[int, Array] = {}
         if (emptied := question.options.emptied) and (dated := question.stored.dated_mode):
@@ -241,6 +256,21 @@ class Window:
 
     def marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
+        is_kept, live = self._marks(file, cut)
+        if self._lookups.is_needed:
+            is_wanted, codes = (
+                np.ones(cut.size, np.bool_) if is_kept is None else is_kept.copy(),
+                self.codes[file],
+            )
+            by_column = {
+                at: own.take(each(cut.numbers(at), cut.size), mode="clip") for at, own in codes.items()
+            }
+            for own in by_column.values():
+                is_wanted &= own != LEFT_OUT
+            self._lookups.refuse_lacking(cut, by_column, is_wanted)
+        return is_kept, live
+
+    def _marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         question, has_void = self.question, cut.packed[VOID][2:] != (0, 0)
         self._count_users(file, cut)
         if cut.is_live is None and not (
@@ -376,11 +406,15 @@ class Window:
             return self.codes[file][column].take(each(cut.numbers(column, rows), count))
 
         for mode in darkness.modes:
+            if len((own := question.schema.modes[mode]).derived_from) > 1:
+                raise InputError(f"--unknown cannot name the labels of the pair {own.name} in a dataset")
             if (column := question.column_of(question.schema.modes[mode])) is None:
-                codes[mode] = np.repeat(darkness.codes(mode, cut.labels.to_arrow()), cut.lengths)
+                heads = question.labels_of(question.schema.modes[mode], cut.labels)
+                codes[mode] = np.repeat(darkness.codes(mode, heads.to_arrow()), cut.lengths)
                 continue
             if mode not in self._dark_codes:
-                listed, part = self.lists[column], question.schema.modes[mode].time_part
+                part = question.schema.modes[mode].time_part
+                listed = question.labels_of(question.schema.modes[mode], self.lists[column])
                 labels = time_labels(listed.values * QUARTER_S, part) if part else listed.to_arrow()
                 self._dark_codes[mode] = darkness.codes(mode, labels)
             codes[mode] = self._dark_codes[mode].take(common(column), mode="clip")

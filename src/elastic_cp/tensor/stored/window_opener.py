@@ -14,7 +14,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.paging.pool import Pool, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.blocks.tile_opener import BlockOpener, Opened
-from elastic_cp.tensor.labelling.labels import MergedLabels
+from elastic_cp.tensor.labelling.labels import Labels, MergedLabels
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored import file_sums
 from elastic_cp.tensor.stored.file_format import Heads
@@ -68,7 +68,12 @@ class WindowOpener(BlockOpener):
         self._window, self._fields = window, fields_for(question, form)
         binary = loss_named(question.loss).binary
         form = replace(form, summed=form.summed or ())  # Events tally their hours only in the sums.
-        super().__init__(form, lambda field: window.kept_labels(self._fields[field] or 0), rows, binary, pool)
+
+        def labels_of(field: int) -> Labels:
+            mode = form.schema.modes[form.body[field].mode or 0]
+            return question.labels_of(mode, window.kept_labels(self._fields[field] or 0))
+
+        super().__init__(form, labels_of, rows, binary, pool)
         self._dated_column = question.column_of(form.schema.dated_mode) if form.schema.dated_mode else None
         call("events_can_open", has_vectors := np.zeros(1, np.bool_))
         self._parts = self._parts_of_keys(form) if self._reads_sums and has_vectors[0] else None

@@ -135,7 +135,7 @@ def _evidence(mode: Mode) -> Evidence:
 
 def _refuse_lone_rows(rowless: Found, other: InputFile, schema: Schema) -> None:
     """A file of one line is empty only if that line is a header."""
-    used = {name.lower() for mode in schema.modes for name in (*mode.sources, schema.value) if name}
+    used = {name.lower() for mode in schema.modes for name in (*mode.read_from, schema.value) if name}
     used -= {name.lower() for name, _ in other.partitions}
     for file, own in rowless:
         if len(used & {name.lower() for name in own.only_line}) < min(2, len(used)):

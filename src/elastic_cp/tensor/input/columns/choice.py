@@ -209,6 +209,12 @@ def _mode(
             spread = (samples.filled(each, options) for each in samples.spread_rows(table, own))
             is_timed = (has_times_of_day(each, mode.date_order, options) for each in chain([cells], spread))
             mode = replace(mode, has_service_days=bool(clock) or part in CLOCK_PARTS or any(is_timed))
+    if sources := table.derived.get(own):
+        if part or table.first_index is not None:
+            raise InputError(
+                f"{table.path}: {column!r} is made from other columns, so it is no time or index"
+            )
+        mode = replace(mode, derived_from=tuple(map(str.lower, sources)))
     mode = _with_size(table, replace(mode, first_index=table.first_index, whole_days=whole_days), size)
     if part is None and mode.declared is None and not options.labels_as_written:
         evidence = _with_spellings(evidence, cells, options, are_all=are_all)

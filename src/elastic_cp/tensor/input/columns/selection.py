@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_text, text_array
 from elastic_cp.tensor.days.calendar import MORNING, day_of
-from elastic_cp.tensor.input.columns import cells, listed_dates, near_misses
+from elastic_cp.tensor.input.columns import cells, derived, listed_dates, near_misses
 from elastic_cp.tensor.input.columns.timestamps import (
     DAY_S,
     HOUR_S,
@@ -42,6 +42,8 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
     """
 
     def labels_of(mode: Mode | None, own: Filter | None = None) -> pa.Array | None:
+        if mode and mode.derived_from == (column.source.lower(),):
+            return derived.of_stored(mode, stored, options)
         if mode is None or _column_of(mode) != _column_of(column):
             return None
         if not mode.time_part:
@@ -57,7 +59,9 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
         for number, own in enumerate(schema.filters):
             if (labels := labels_of(own, options.where[number])) is not None:
                 found = passing(number, own, labels, options)
-                is_kept, seen = is_kept & found.is_kept, seen | found.seen
+                # A row that its lookup lacks stays, so that it is refused.
+                is_lacking = as_numpy(pc.equal(labels, "")) if own.derived_from else False
+                is_kept, seen = is_kept & (found.is_kept | is_lacking), seen | found.seen
         for name, hashes in options.leave_out:
             if (mode := schema.mode_called(name)) and (labels := labels_of(mode)) is not None:
                 is_kept &= ~(is_listed := listed("--leave-out", mode, hashes, labels, options))

@@ -2,14 +2,13 @@
 
 import os
 from collections.abc import Iterator, Sequence
-from datetime import date
 from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
 
 from elastic_cp.tensor.arrays import as_arrow, text_array
-from elastic_cp.tensor.input.formats.table import Chunk, Table
+from elastic_cp.tensor.input.formats.table import Chunk, ExtendedTable, Table
 from elastic_cp.tensor.source import Partitions
 
 _NULL = "__HIVE_DEFAULT_PARTITION__"
@@ -21,21 +20,14 @@ def partitions_in(folders: str) -> Partitions:
     return tuple(item for item in found.items() if item[0])
 
 
-class PartitionedTable(Table):
+class PartitionedTable(ExtendedTable):
     """A file's own columns, then those of its folders. A column in both is read from the file."""
 
     def __init__(self, own: Table, partitions: Partitions) -> None:
-        super().__init__(own.path)
-        self._own, taken = own, {name.lower() for name in own.types}
+        taken = {name.lower() for name in own.types}
         self._cells = {name: cell for name, cell in partitions if name.lower() not in taken}
-        self.types = own.types | dict.fromkeys(self._cells, pa.string())
+        super().__init__(own, self._cells)
         self.untyped = {*own.untyped, *self._cells}
-        self.rows, self.pieces, self.doubt = own.rows, own.pieces, own.doubt
-        self.first_index, self.decimal_comma_likely = own.first_index, own.decimal_comma_likely
-
-    @property
-    def stored(self) -> Table:
-        return self._own
 
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
         stored = [name for name in names if name not in self._cells] or list(self._own.types)[:1]
@@ -46,15 +38,3 @@ class PartitionedTable(Table):
                 for name, cell in self._cells.items()
             }
             yield Chunk({name: columns[name] for name in names}, chunk.place)
-
-    def ranges(self) -> dict[str, tuple[int, int]]:
-        return self._own.ranges()
-
-    def may_have_nulls(self, piece: int, name: str) -> bool:
-        return name in self._cells or self._own.may_have_nulls(piece, name)
-
-    def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
-        return 0 if name in self._cells else self._own.rows_if_outside(piece, name, since, until)
-
-    def exceeds_int64(self, name: str) -> bool:
-        return self._own.exceeds_int64(name)

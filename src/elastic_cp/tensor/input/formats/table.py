@@ -1,7 +1,7 @@
 """What every format offers: named columns, read in chunks that know where their rows came from."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from types import MappingProxyType
@@ -46,6 +46,8 @@ class Table(ABC):
     """The column that the file itself calls the value."""
     is_cut_from_memory = False
     """Then the other files are the rest of the same table, and none is a copy."""
+    derived: Mapping[str, tuple[str, ...]] = MappingProxyType({})
+    """The columns that follow from others, each with those."""
 
     def __init__(self, path: str) -> None:
         self.path = path
@@ -91,6 +93,33 @@ class Table(ABC):
     def exceeds_int64(self, name: str) -> bool:
         """Whether a uint64 column may hold labels of 2^63 or more."""
         return False
+
+
+class ExtendedTable(Table):
+    """Another table's columns, and then some of text."""
+
+    def __init__(self, own: Table, added: Iterable[str]) -> None:
+        super().__init__(own.path)
+        self._own, self._added = own, dict.fromkeys(added, pa.string())
+        self.types, self.untyped = own.types | self._added, own.untyped
+        self.rows, self.pieces, self.doubt = own.rows, own.pieces, own.doubt
+        self.first_index, self.decimal_comma_likely = own.first_index, own.decimal_comma_likely
+
+    @property
+    def stored(self) -> Table:
+        return self._own.stored
+
+    def ranges(self) -> dict[str, tuple[int, int]]:
+        return self._own.ranges()
+
+    def may_have_nulls(self, piece: int, name: str) -> bool:
+        return name in self._added or self._own.may_have_nulls(piece, name)
+
+    def rows_if_outside(self, piece: int, name: str, since: date | None, until: date | None) -> int:
+        return 0 if name in self._added else self._own.rows_if_outside(piece, name, since, until)
+
+    def exceeds_int64(self, name: str) -> bool:
+        return self._own.exceeds_int64(name)
 
 
 def count_pieces(amount: int, smallest: int, largest: int) -> int:
