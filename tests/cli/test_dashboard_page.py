@@ -6,6 +6,7 @@ import hashlib
 import html
 import re
 
+import pytest
 from aiohttp.test_utils import TestClient, TestServer
 from msgspec.structs import replace
 
@@ -81,6 +82,24 @@ def test_what_is_down_has_a_banner_and_nodes_are_in_the_order_of_their_numbers(c
     assert re.findall(r"(m\d+)-0", text.partition("Roles")[2]) == ["m9", "m10", "m1", "m2", "m100"]
 
 
+def test_the_first_fit_of_its_kind_has_a_time_left_within_its_limit(cluster, tmp_path, monkeypatch):
+    ended = cluster.submit(write(tmp_path / "a.csv", week()), 1).wait()
+    first = replace(ended, state="running", ended=False, phase="train", ranks=(1,), nnz=10**9, name="new")
+    paces = {}
+
+    def left_s(spent_s, residual, **more):
+        told = {"pass_seconds": 10.0, "residual": residual} if residual else {}
+        monkeypatch.setattr(
+            cluster, "jobs", lambda: [replace(first, fit_seconds=spent_s, controller=told, **more)]
+        )
+        return take_snapshot(cluster, {}, paces).fits_left[first.job]
+
+    assert left_s(1.0, None, phase="search") > 0 and "s left" in text_of(cluster)
+    falling = [left_s(100.0 + 10 * period, 2.0 ** (8 - period)) for period in range(5)]
+    assert falling[1:] == pytest.approx([80, 70, 60, 50])  # With a last period, after it has converged.
+    assert left_s(150.0, 8.0, time_limit=160.0) == 10 and "about 10.0 s left" in text_of(cluster)
+
+
 def test_a_fit_has_as_long_left_as_the_last_like_it_took(cluster, tmp_path, monkeypatch):
     ended = cluster.submit(write(tmp_path / "a.csv", week()), 1).wait()
     assert 0 < ended.fit_seconds < ended.ended_at - ended.submitted_at
@@ -89,7 +108,7 @@ def test_a_fit_has_as_long_left_as_the_last_like_it_took(cluster, tmp_path, monk
     jobs = [replace(ended, fit_seconds=50.0), replace(ended, fit_seconds=99.0, ranks=(2,)), running, queued]
     monkeypatch.setattr(cluster, "jobs", lambda: jobs)
     assert take_snapshot(cluster).fits_left == {running.job: 30.0}
-    assert re.search(r"(?s)waiting for memory.*about 30\S* s left, going by", text_of(cluster))
+    assert re.search(r"(?s)waiting for memory.*about 30\S* s left", text_of(cluster))
 
 
 def test_the_policy_admits_the_script_that_renews_the_page_and_no_other(cluster):

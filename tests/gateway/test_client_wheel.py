@@ -95,12 +95,28 @@ def test_the_analysts_tutorial(site, on_laptop, tmp_path):
     weeks = pa.concat_tables([*map(week, range(3)), with_outage(week(3))])
     rows = weeks.rename_columns({"tapped_at": "time"})
     site.cluster.dataset("taps").add(rows, modes=["card", "station", "time", "fare"], no_key=True)
+    stations = rows["station"].unique().to_pylist()
     said = on_laptop("".join(blocks("analysts.md", "sh"))).stdout
     assert "Weekday mornings" in (tmp_path / "march/report.html").read_text()
     assert "<bdi>Mill Lane</bdi> has <b>" in (tmp_path / "last-week/report.html").read_text()
     first = pyarrow.csv.read_csv(tmp_path / "changes.csv").to_pylist()[0]
     assert (first["label"], first["listed"]) == ("Mill Lane", True) and "Mill Lane" in said
     assert "c2" in on_laptop("".join(blocks("analysts.md", "python")), program=("python", "-c")).stdout
+    (tmp_path / "zones.csv").write_text(
+        "station;zone\n" + "".join(f"{own};{own[0] < 'M'}\n" for own in stations)
+    )
+    (tmp_path / "names.csv").write_text("component,name\nc0,Ours\n")
+    said += on_laptop(
+        """
+        elastic-cp fit dataset:taps --lookup station=zones.csv --modes card,zone,time:hour --rank 2 --out z
+        elastic-cp changes last-week --lookup station=zones.csv --by zone
+        elastic-cp fit dataset:taps --warm-start march --names names.csv --out named
+        elastic-cp table named --out table.csv
+        elastic-cp assign named --summary --cluster $ELASTIC_CP_CLUSTER
+        """
+    ).stdout
+    assert "Ours" in said and "Ours" in (tmp_path / "table.csv").read_text()
+    assert elastic_cp.Result(tmp_path / "z").labels("zone").to_pylist() == ["False", "True"]
     assert not CARD.search(text_under(tmp_path) + said.encode()) and not list(tmp_path.glob(".elastic-cp*"))
 
 
@@ -146,7 +162,7 @@ def test_what_needs_the_whole_package_says_so(on_laptop, words):
 
 
 @given(
-    st.lists(st.text("ab0 .,+é", max_size=3), min_size=2),
+    st.lists(st.text("ab0 .,+é", max_size=3) | st.text(max_size=20), min_size=2),
     st.lists(st.integers(-(2**34), 2**34), min_size=1),
 )
 def test_the_portable_functions_agree_with_the_native_ones(texts, numbers):
@@ -154,6 +170,10 @@ def test_the_portable_functions_agree_with_the_native_ones(texts, numbers):
         column, integers = pa.array(texts)[1:], pa.array(numbers)
         labels = Labels.from_arrow(column)
         return (
+            [
+                (own.hashes().tolist(), own.in_hash_order()[1].tolist(), own.in_hash_order()[0].to_list())
+                for own in (labels, Labels.from_arrow(integers))
+            ],
             labels.take(np.array(numbers) % len(labels)).to_list(),
             [own.encode()[1].tolist() for own in (labels, Labels.from_arrow(integers))],
             [lookup.lookup_of(own[1:].unique()).rows(own).tolist() for own in (column, integers) if own[1:]],

@@ -1,7 +1,9 @@
 """Nothing that a viewer or an analyst can get names a card, or tells of a few riders."""
 
 import json
+from functools import partial
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from hypothesis import given
@@ -95,6 +97,11 @@ def test_the_search_finds_them_with_private_labels(site, jobs, tmp_path):
         {"where": "station=+44 7700 900123"},
         {"leave_out": {"card": ["C000200"]}},
         {"unknown": [{"card": "C000009", "start": "2025-03-04 00:00", "end": "2025-03-05 00:00"}]},
+        {"modes": ["station+card", "fare", "tapped_at:hour"]},
+        {"lookup": {"device": {"device": ["of C000200"], "line": ["red"]}}},
+        {"lookup": {"station": {"station": [LONELY_STATION], "hour": ["1"]}}},
+        {"lookup": {"station": {"station": [LONELY_STATION], "kind": ["Monday"]}}},
+        {"lookup": {"station": {"station": [LONELY_STATION], "rider": ["a"]}}},
         {"value": "card"},
         {"key": ["card"]},
         {"fix": ["station"]},
@@ -130,6 +137,36 @@ def test_ordinary_filters_and_dates_are_open(site):
     assert result.exported_modes == ("station", "date") and len(result.labels("date")) == 20
 
 
+def test_a_lookup_shows_no_group_of_few_riders(site):
+    stations = week(0)["station"].unique().to_pylist()
+    table = {"station": stations, "zone": ["alone" if own == LONELY_STATION else own[0] for own in stations]}
+    fit = partial(elastic_cp.fit, "dataset:taps", 2, cluster=site.of("analyst"))
+    result = fit(modes=["card", "zone", "tapped_at:hour"], lookup={"station": table}, where="zone!=Z")
+    assert result.labels("zone").to_pylist() == ["B", "E", "H", "M", "N"]
+    with pytest.raises(Forbidden, match="withheld"):
+        fit(modes=TAP_MODES, lookup={"station": table}, where="zone=alone")
+    table = {
+        name: [own[at] for at, each in enumerate(stations) if each != LONELY_STATION]
+        for name, own in table.items()
+    }
+    with pytest.raises(InputError, match=r"has no zone for \.\.\."):
+        fit(modes=["card", "zone"], lookup={"station": table})
+
+
+def test_sizes_and_names_go_by_the_numbers_of_the_stripped_result(site):
+    staff = week(0)[:1].to_pylist()[0] | {"card": "C000998", "station": "Depot", "fare": "staff"}
+    rows = pa.concat_tables([week(0), pa.Table.from_pylist([staff] * 20_000, week(0).schema)])
+    site.cluster.dataset("staffed").add(rows, modes=COLUMNS, no_key=True, equal_rows_are_usual=True)
+    on = {"cluster": site.of("analyst")}
+    result = elastic_cp.fit("dataset:staffed", 4, modes=TAP_MODES, **on)
+    assert result.summary.omitted_components == [0]
+    sizes = elastic_cp.assign(result, summary=True, **on).to_pydict()
+    assert (sizes["component"], sizes["riders"]) == (["c0", "c1", "c2", None], [200, 200, 200, 1])
+    assert sum(elastic_cp.assign(result, "dataset:taps", summary=True, **on)["riders"].to_pylist()) > 700
+    named = elastic_cp.fit("dataset:staffed", warm_start=result, names={"c1": "Ours"}, **on)
+    assert named.summary.component_names == ["", "Ours", ""]
+
+
 def test_an_operator_can_name_further_public_columns(site):
     site.tokens["planner"] = site.cluster.add_token("planner", "analyst", public=["station"])
     result = elastic_cp.fit("dataset:taps", 2, cluster=site.of("planner"), modes=TAP_MODES[1:])
@@ -142,6 +179,9 @@ def test_no_question_tells_of_cards(site, jobs, tmp_path):
     on = {"cluster": analyst, **LAST_WEEK}
     refused = [
         attempt(elastic_cp.assign, result, data, out=tmp_path / "cards", **on),
+        attempt(elastic_cp.assign, result, week(3), out=tmp_path / "cards", cluster=analyst),
+        attempt(elastic_cp.assign, result, summary=True, out=tmp_path / "cards", cluster=analyst),
+        attempt(elastic_cp.assign, result, summary=True, mode="device", cluster=analyst),
         attempt(elastic_cp.verify, result, data, cluster=analyst),
         attempt(elastic_cp.expected, result, ["station"], beside=data, **on),
         attempt(elastic_cp.changes, result, data, by="card", **on),

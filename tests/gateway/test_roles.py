@@ -37,7 +37,7 @@ CALLS = {
     "score": ANALYSTS,
     "anomalies": ANALYSTS,
     "expected": PRIVATE_ANALYSTS,
-    "assign": PRIVATE_ANALYSTS,
+    "assign": ANALYSTS,
     "verify": PRIVATE_ANALYSTS,
     "cluster.timings": OPERATORS,
     "cluster.tokens": OPERATORS,

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 import elastic_cp
 from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
-from elastic_cp.client.input_names import CLUSTER_VARIABLE
+from elastic_cp.client.input_names import CLUSTER_VARIABLE, DATASET
 from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.client.wording import duration
@@ -115,7 +115,7 @@ def watching(cluster: str | None, *, fits: bool = True) -> Iterator[OnStatus]:
 
 def _unnamed_cluster(status: Status) -> str:
     default = os.environ.get(CLUSTER_VARIABLE)
-    if status.dataset and default:
+    if default and (status.dataset or any(own.startswith(DATASET) for own in status.inputs)):
         return default
     own = "a local one, started for this command"
     if not default:
@@ -164,6 +164,10 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
             answer(f"note: {note}")
         if summary.copies_on_one_host:
             answer("note: both saved copies were on one host")
+        if summary.omitted_modes:
+            say(f"note: the result is without {', '.join(summary.omitted_modes)}")
+        if few := len(summary.omitted_components):
+            say(f"note: it lacks {few} of the components, which a handful of riders make")
         answer(f"result: {folder}")
 
 

@@ -59,7 +59,7 @@ class FitPace:
         return left_s + (job.fit_seconds + left_s) * (sum(job.ranks) - ranks_done) / max(ranks_done, 1)
 
     def _until_converged(self, now_s: float, residual: float, period_s: float) -> float:
-        """At the pace of the later half of what was seen. One that has stopped falling takes as long again."""
+        """At the pace of the later half of what was seen. One that stands still takes as long again."""
         if not self._residuals or self._residuals[-1][1] != residual:
             self._residuals = [*self._residuals[-_MOST_RESIDUALS:], (now_s, residual)]
         (then_s, then), (last_s, _) = self._residuals[(len(self._residuals) - 1) // 2], self._residuals[-1]

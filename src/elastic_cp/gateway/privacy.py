@@ -8,6 +8,7 @@ import re
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.client.filters import Condition
@@ -18,7 +19,8 @@ from elastic_cp.errors import Forbidden
 from elastic_cp.gateway.rules import needs_labels
 from elastic_cp.protocol.core.datasets import PREFIX
 from elastic_cp.protocol.core.tokens import Token
-from elastic_cp.tensor.days.calendar import TIMES
+from elastic_cp.tensor.days.calendar import TIMES, WEEKDAYS
+from elastic_cp.tensor.input.lookups import Lookup, giving
 from elastic_cp.tensor.labelling.shown import PUBLIC_TIMES, is_public_by_name, plain_name
 from elastic_cp.tensor.labelling.users import HANDFUL, SHOWN_BY_NAME
 
@@ -51,9 +53,31 @@ def _is_open(token: Token, name: str, dated_by: str | None) -> bool:
     return _is_a_time(name, dated_by) or name.strip().lower() in token.public
 
 
-def check_filters(token: Token, where: Sequence[Condition], dated_by: str | None) -> None:
+def _is_a_place(token: Token, column: str) -> bool:
+    return is_public_by_name(column.strip().lower(), token.public)
+
+
+def check_derived(token: Token, modes: Sequence[str], lookups: Sequence[Lookup]) -> None:
+    """A derived column must not pass for riders, who are counted, or for one whose every label is shown."""
+    for mode in (own for own in modes if "+" in own and ":" not in own):
+        if not all(_is_a_place(token, half) for half in mode.split("+")):
+            raise needs_labels(f"the pair {mode[:100]}")
+    for own in lookups:
+        if not _is_a_place(token, own.column):
+            raise needs_labels(f"--lookup by anything but {', '.join((*SHOWN_BY_NAME, *token.public))}")
+        for name in own.gives:
+            is_shown = _is_open(token, name, None) or any(
+                each.lower() in WEEKDAYS for each in own.cells(name)[1]
+            )
+            if are_riders(name) or {*":+"} & {*name} or (is_shown and own.column.lower() not in token.public):
+                raise needs_labels(f"--lookup with a column like {name[:100]}, of riders, hours or weekdays,")
+
+
+def check_filters(
+    token: Token, where: Sequence[Condition], lookups: Sequence[Lookup], dated_by: str | None
+) -> None:
     for own in (each for each in where if not _is_open(token, each["name"], dated_by)):
-        if not is_public_by_name(own["name"].strip(), ()):
+        if not (_is_a_place(token, own["name"]) or giving(own["name"], lookups)):
             raise needs_labels(f"--where on anything but times, {', '.join((*SHOWN_BY_NAME, *token.public))}")
         if any(map(has_long_number, own["labels"])):
             raise needs_labels("--where with a long number")
@@ -86,7 +110,8 @@ def why_withheld(status: Status) -> str | None:
     """Why even the figures of this job may tell of a few riders, if they may."""
     if status.shape is None or status.modes is None:
         return None
-    if riders := [size for mode, size in zip(status.modes, status.shape, strict=True) if are_riders(mode)]:
+    sizes = zip(status.modes, status.shape, strict=True)
+    if riders := [size for mode, size in sizes if are_riders(mode) and "+" not in mode]:
         return f"it has fewer than {LEAST_RIDERS} riders" if min(riders) < LEAST_RIDERS else None
     if all(_column_of(own).rpartition(":")[2] in TIMES and ":" in own for own in status.filters):
         return None
@@ -133,6 +158,14 @@ def check_by(summary: Summary, by: Sequence[str]) -> None:
         raise needs_labels(f"--by {mode}")
     if len(set(modes) - {"weekday"}) > 1:
         raise needs_labels("--by with more than one mode and `weekday`")
+
+
+def shown_sizes(sizes: pa.Table, omitted: Collection[int]) -> pa.Table:
+    """Of `assign`, by the numbers of the stripped result. The components that it lacks count as none."""
+    rows = [own for own in sizes.to_pylist() if own["component"] and int(own["component"][1:]) not in omitted]
+    rows = [own | {"component": f"c{number}"} for number, own in enumerate(rows)]
+    rest = sum(sizes["riders"].to_pylist()) - sum(own["riders"] for own in rows)
+    return pa.Table.from_pylist([*rows, *[{"riders": rest}] * bool(rest)], sizes.schema)
 
 
 def words_in(value: Any) -> set[str]:

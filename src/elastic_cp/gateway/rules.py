@@ -20,6 +20,8 @@ class Rule(NamedTuple):
     is_audited: bool = False
     is_of_own_jobs: bool = False
     """Unless an operator makes it."""
+    writes_rows: bool = False
+    """Other arguments than the `open` ones give riders' rows, even of the caller's own files."""
     reads_uploads_here: bool = False
     """It has the nodes read only what they see already, so the gateway reads a client's files itself."""
 
@@ -30,6 +32,7 @@ _QUESTION = ("result", "data", *_PERIOD, "read_alike")
 _READING = (*_PERIOD, "modes", "where", "public", "day_starts", "week_starts", "timezone", "count_rows")
 _FIT = (
     *("data", "rank", "warm_start", *_READING, "read_alike", "loss", "ridge", "seed", "time_limit", "name"),
+    *("lookup", "names"),
     *("method", "grid", "partition", "period", "batch", "pull", "owners"),
 )
 _OF_OPERATORS = ("priority", "nodes", "memory", "memory_bytes")
@@ -58,12 +61,14 @@ RULES = {
     "job.cancel": Rule("analyst", is_audited=True, is_of_own_jobs=True),
     "job.restart": Rule("analyst", is_audited=True, is_of_own_jobs=True),
     "job.delete": Rule("analyst", is_audited=True, is_of_own_jobs=True),
-    "inspect": Rule("analyst", ("data", "rank", "loss", "modes", "public", *_PERIOD), is_audited=True),
-    "changes": Rule("analyst", (*_QUESTION, "by", "out"), is_audited=True),
+    "inspect": Rule(
+        "analyst", ("data", "rank", "loss", "modes", "lookup", "public", *_PERIOD), is_audited=True
+    ),
+    "changes": Rule("analyst", (*_QUESTION, "by", "lookup", "out"), is_audited=True),
     "score": Rule("analyst", (*_QUESTION, "time_limit"), is_audited=True),
     "anomalies": Rule("analyst", (*_QUESTION, "by", "baselines"), is_audited=True, reads_uploads_here=True),
     "expected": Rule("analyst", None, is_audited=True, reads_uploads_here=True),
-    "assign": Rule("analyst", None, is_audited=True),
+    "assign": Rule("analyst", (*_QUESTION, "summary", "mode"), writes_rows=True, is_audited=True),
     "verify": Rule("analyst", None, is_audited=True),
     "cluster.timings": Rule("operator"),
     "cluster.tokens": Rule("operator"),
@@ -93,7 +98,7 @@ def admitted_arguments(token: Token, rule: Rule, given: Mapping[str, Any]) -> di
         return dict(given)
     for name in filter(given.get, _OF_OPERATORS):
         raise Forbidden(f"{flag(name)} needs an operator's token, and {token.name} is {_a(token.role)}")
-    if token.sees_labels or reads_only_own_files(given):
+    if token.sees_labels or (reads_only_own_files(given) and not rule.writes_rows):
         return dict(given)
     kept = {name: value for name, value in given.items() if name in (*(rule.open or ()), *_ALWAYS)}
     for name in filter(given.get, given.keys() - kept.keys()):

@@ -55,6 +55,7 @@ class Session:
         self._is_of_own_files = rules.reads_only_own_files(call.arguments)
         self._is_open = token.sees_labels or self._is_of_own_files
         """Whether its messages may quote the input."""
+        self._counts_riders = name == "assign" and "data" not in call.arguments
         self._known = privacy.words_in([call.of, call.arguments])
         self._numbers = itertools.count()
 
@@ -94,6 +95,9 @@ class Session:
             return self.stripped(self._call.of, **arguments)
         if self._name == "cluster.delete":
             return self._cluster.delete(arguments.get("id", ""), *arguments.get("more", ()))
+        if self._name == "assign" and not self._token.sees_labels and "data" not in arguments:
+            omitted = arguments["result"].strip(self._new_folder("result")).summary.omitted_components
+            return privacy.shown_sizes(FUNCTIONS[name](**arguments), omitted)
         if not kind:
             return FUNCTIONS[name](**arguments)
         of = self._call.of
@@ -129,11 +133,15 @@ class Session:
         privacy.check_public(self._token, several(arguments.get("public") or ()), self._is_of_own_files)
         if self._name in ("job.logs", "job.versions"):
             self._status_unless_withheld(self._call.of)
+        if self._name == "assign" and not are_riders(arguments.get("mode", "card")):
+            raise rules.needs_labels("--mode")
         if self._is_of_own_files:
             return
+        lookups = arguments.get("lookup", ())
+        privacy.check_derived(self._token, several(arguments.get("modes", ())), lookups)
         if arguments.get("where"):
             dated_by = self._cluster.dataset(dataset_in(arguments.get("data")) or "").show().dated_by
-            privacy.check_filters(self._token, arguments["where"], dated_by)
+            privacy.check_filters(self._token, arguments["where"], lookups, dated_by)
         if "by" in arguments and "result" in arguments:
             privacy.check_by(arguments["result"].summary, several(arguments["by"]))
 
@@ -159,6 +167,7 @@ class Session:
             raise InputError(f"job {job} has saved no version yet")
         sizes = zip(status.modes or (), status.shape or (), strict=False)
         omit = [mode for mode, size in sizes if are_riders(mode) and size > MOST_RIDERS_FETCHED]
+        omit = [] if self._counts_riders else omit
         result = self._cluster._job(job).export(
             self._new_folder(job), version=version, omit=omit, stall_timeout=stall_timeout, **more
         )
@@ -193,6 +202,8 @@ class Session:
             why = f"{privacy.masked(str(error))}; this token can use a result only while its job is kept"
             raise type(error)(why) from None
         is_of_own_files = self._is_own_input(status)
+        if self._counts_riders:
+            return whole
         if not (self._is_of_own_files or status.dataset):
             raise rules.needs_labels("a result of files, used on a dataset,")
         # What goes with the caller's own files is open to any option and any message, so it must be theirs.

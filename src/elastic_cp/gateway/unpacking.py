@@ -1,9 +1,12 @@
 """A call's arguments as the real function takes them. No text of a client's becomes a path unchecked."""
 
+import base64
+import contextlib
 import inspect
 import re
 import time
 import typing
+import zlib
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache
 from pathlib import Path
@@ -20,9 +23,11 @@ from elastic_cp.client.remote import wire
 from elastic_cp.errors import Forbidden, InputError
 from elastic_cp.gateway.rules import flag
 from elastic_cp.tensor.input.access import check_allowed
+from elastic_cp.tensor.input.lookups import MOST_ROWS, Lookup
 
 T = TypeVar("T")
 
+_LARGEST_LOOKUP_BYTES = 64 << 20
 _MAY_BE_A_PATH = re.compile(r"Path|Location|\bAny\b|\bobject\b|Callable|On[A-Z]|Cluster")
 
 
@@ -56,9 +61,10 @@ class Unpacking:
                 return [self._fetch(name, each) for each in typed(name, value, list[wire.ResultName])]
             case "file":
                 return wire.within(self._folder, typed(name, value, str))
-            case "files":
-                named = typed(name, value, dict[str, str])
-                return {column: wire.within(self._folder, own) for column, own in named.items()}
+            case "lookups":
+                return list(map(_bounded, typed(name, value, list[Lookup])))
+            case "names":
+                return typed(name, value, dict[str, str])
             case "lists":
                 return typed(name, value, dict[str, list[str]])
             case "where":
@@ -66,7 +72,7 @@ class Unpacking:
             case "paths":
                 return typed(name, value, dict[str, str])
         if name == wire.OUT:
-            return self._folder / "written" / (wire.OUT + (value if value in (".csv", ".parquet") else ""))
+            return self._folder / "written" / (value if value in ("out.csv", "out.parquet") else wire.OUT)
         if name == "began":
             return time.monotonic() + typed(name, value, float)
         if _MAY_BE_A_PATH.search(str(annotation)):
@@ -93,6 +99,17 @@ class Unpacking:
         if not is_plain or paths_in(paths) is None:  # A lake's log may name any file of this machine.
             raise InputError("a gateway takes absolute paths, and a Delta or Iceberg table only as its rows")
         return paths
+
+
+def _bounded(lookup: Lookup) -> Lookup:
+    """A few packed megabytes could fill every node's memory."""
+    with contextlib.suppress(ValueError, zlib.error, msgspec.DecodeError):
+        packed = base64.b64decode(lookup.packed or "")
+        cells = zlib.decompressobj().decompress(packed, _LARGEST_LOOKUP_BYTES)
+        lengths = list(map(len, msgspec.msgpack.decode(cells, type=list[list[str]])))
+        if lengths == lengths[:1] * (1 + len(lookup.gives)) and 0 < sum(lengths[:1]) <= MOST_ROWS:
+            return lookup
+    raise InputError(f"--lookup: the table is damaged, or has over {_LARGEST_LOOKUP_BYTES >> 20} MiB")
 
 
 def typed(name: str, value: object, kind: type[T]) -> T:

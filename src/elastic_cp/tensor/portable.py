@@ -41,6 +41,42 @@ def labels_encode(labels: Any, codes: Array, firsts: Array, distinct: Array) -> 
     firsts[: len(found)] = found
 
 
+def _mixed(number: int) -> int:
+    number = (number + 0x9E3779B97F4A7C15) % 2**64
+    number = (number ^ number >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+    number = (number ^ number >> 27) * 0x94D049BB133111EB % 2**64
+    return number ^ number >> 31
+
+
+def _hash(label: int | bytes) -> int:
+    if isinstance(label, int):
+        return _mixed(label)
+    found = len(label) * 0xD6E8FEB86659FD93 % 2**64
+    for at in range(0, len(label) - 8, 8):
+        found = _mixed(found ^ int.from_bytes(label[at : at + 8], "little"))
+    if len(label) >= 4:
+        last = label[-8:] if len(label) >= 8 else label[:4] + label[-4:]
+    else:
+        last = label and bytes((label[0], label[len(label) // 2], label[-1]))
+    return _mixed(found ^ int.from_bytes(last, "little"))
+
+
+@_portable
+def labels_hash(labels: Any, hashes: Array) -> None:
+    hashes[:] = list(map(_hash, _as_arrow(labels).to_pylist()))
+
+
+@_portable
+def labels_in_hash_order(
+    labels: Any, _slots: Array, _count: int, _scratch: Array, rows: Array, firsts: Array, found: Array
+) -> None:
+    listed = _as_arrow(labels).to_pylist()
+    first_at = {label: at for at, label in reversed(list(enumerate(listed)))}
+    row_of = {label: row for row, label in enumerate(sorted(first_at, key=lambda own: (_hash(own), own)))}
+    found[0], firsts[: len(row_of)] = len(row_of), [first_at[label] for label in row_of]
+    rows[:] = [row_of[label] for label in listed]
+
+
 @_portable
 def labels_find_offsets(labels: Any, chosen: Array, _: int, offsets: Array) -> None:
     lengths = np.diff(labels.keeps[1])

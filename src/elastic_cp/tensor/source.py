@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
-from elastic_cp.errors import InputError
+from elastic_cp.errors import IS_ONLY_THE_CLIENT, InputError
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.days.calendar import TIME_PARTS, DayHours, date_of, joined_hours
 from elastic_cp.tensor.days.counts import DayCounts, tallied
@@ -172,7 +172,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     spelled, and what the stored outages mean."""
     dataset_edition: int | None = None
     """That of a dataset's first add, by which its labels and keys are spelled for good."""
-    decodes_natively: ClassVar[bool] = True
+    decodes_natively: ClassVar[bool] = not IS_ONLY_THE_CLIENT
     """Otherwise Arrow decodes everything. It changes no cell, so it is not recorded."""
 
     @staticmethod

@@ -18,7 +18,7 @@ from typing import Any, ParamSpec, Self, TypeVar, cast
 
 import msgspec
 
-from elastic_cp import submissions
+from elastic_cp import objects, submissions
 from elastic_cp.client.api import refresh
 from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.job import Job, write_trace
@@ -146,7 +146,7 @@ def forwarded(mark: str | None = None) -> Callable[[Callable[P, T]], Callable[P,
                 if inputs:
                     require_whole_package("reading input on this machine")
                 return function(*args, **kwargs)
-            if not inputs:
+            if not (inputs or (given.get("summary") and _lacks_a_mode(given["result"]))):
                 kwargs["cluster"] = None
                 return function(*args, **kwargs)
             if mark and wire.OUT in given:
@@ -156,6 +156,10 @@ def forwarded(mark: str | None = None) -> Callable[[Callable[P, T]], Callable[P,
         return either
 
     return decorate
+
+
+def _lacks_a_mode(result: Result | Location) -> bool:
+    return bool((result if isinstance(result, Result) else Result(result)).summary.omitted_modes)
 
 
 def _bound(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> dict[str, Any]:
@@ -206,10 +210,11 @@ def _forward(
                 save(reply.files[0], draft)
         elif out is not None:
             with staged(out, overwrite) as staging:
-                for file in reply.files:
+                for file in reply.files[: -1 if reply.form == "table" else None]:
                     save(file, wire.within(staging / DRAFT, file.name.partition("/")[2]))
                 summary = Summary.read(staging / DRAFT) if reply.form == "result" else None
-            return just_written(out, summary) if summary else Path(out)
+            if summary:
+                return just_written(out, summary)
         if reply.form == "table":
             import pyarrow.parquet as pq
 
@@ -218,7 +223,9 @@ def _forward(
                 return pq.ParquetFile(folder / "table").read()
         if reply.form == "job":
             return _Job(connection, reply.value)
-        return Path(out or "") if reply.form == "path" else msgspec.convert(reply.value, _returns(function))
+        if reply.form == "path":
+            return out if objects.is_url(out or "") else Path(out or "")
+        return msgspec.convert(reply.value, _signature(function).return_annotation)
 
     notes: list[tuple[str, str]] = []
     with contextlib.ExitStack() as stack:
@@ -234,7 +241,3 @@ def _forward(
     if name == "cluster.submit":
         submissions.begun(answer.id)
     return answer
-
-
-def _returns(function: Callable[..., Any]) -> Any:
-    return _signature(function).return_annotation

@@ -12,6 +12,7 @@ from elastic_cp import objects
 from elastic_cp.client.filters import conditions
 from elastic_cp.client.input_names import dataset_in, paths_in
 from elastic_cp.client.lists import read_lists
+from elastic_cp.client.options import checked
 from elastic_cp.client.remote import wire
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import EARLIER, OWN
@@ -38,8 +39,10 @@ class Parcel:
                 return [self._result(f"{name}-{number}", each) for number, each in enumerate(listed)]
             case "file":
                 return self._file(name, value)
-            case "files":
-                return {own: self._file(f"{name}-{n}", value[own]) for n, own in enumerate(value)}
+            case "lookups":
+                return checked(1, {"lookup": value})["lookup"]
+            case "names":
+                return self._names(checked(1, {"names": value})["names"])
             case "lists":
                 return read_lists(value, "--" + name.replace("_", "-"))
             case "where":
@@ -47,7 +50,7 @@ class Parcel:
             case "paths":
                 return {_posix(objects.absolute(old)): _posix(objects.absolute(value[old])) for old in value}
         if name == wire.OUT:
-            return PurePath(value).suffix
+            return wire.OUT + PurePath(value).suffix
         return f"{value.total_seconds():f}s" if isinstance(value, timedelta) else value
 
     def _input(self, data: Any) -> wire.Input:
@@ -96,6 +99,14 @@ class Parcel:
         own = wire.files_under(result.path, result.path)
         self.files |= {f"{folder}/{name}": path for name, path in own.items()}
         return wire.ResultName(*result.summary.identity, folder)
+
+    def _names(self, names: dict[int, str]) -> dict[int, str]:
+        """A stripped result numbers its components anew, and the gateway starts from the whole one."""
+        if self._sends_results or (earlier := self._given.get("warm_start")) is None:
+            return names
+        omitted = _opened(earlier).summary.omitted_components
+        fitted = [number for number in range(1000 + len(omitted)) if number not in omitted]
+        return {fitted[number]: name for number, name in names.items()}
 
     def _file(self, folder: str, given: Any) -> str:
         if isinstance(given, str | os.PathLike):

@@ -29,20 +29,22 @@ OUT = "out"
 UPLOADS = "input"
 """The folder of a call in which input files lie under their client's paths."""
 
-Kind = Literal["input", "result", "results", "file", "files", "lists", "where", "paths"]
+Kind = Literal["input", "result", "results", "file", "lookups", "names", "lists", "where", "paths"]
 KINDS: dict[str, Kind] = {
     **dict.fromkeys(("data", "earlier", "beside"), "input"),
     **dict.fromkeys(("result", "warm_start"), "result"),
     "baselines": "results",
     "unknown": "file",
+    "lookup": "lookups",
+    "names": "names",
     **dict.fromkeys(("leave_out", "labels"), "lists"),
     "where": "where",
     "moved": "paths",
 }
 """The arguments that can name files, which must be the client's and never the gateway's.
 
-`file` is one file or table, and `files` has one for each column. Every other argument is plain JSON, and a
-gateway refuses one whose annotation admits a path.
+A `file`, or a table in its place, is sent as it is. The kinds after it are read by the client. Every other
+argument is plain JSON, and a gateway refuses one whose annotation admits a path.
 """
 
 _ERRORS = (Forbidden, LargeDrop, InputError, Stalled, JobFailed, Busy, ElasticError)
