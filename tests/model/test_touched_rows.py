@@ -5,6 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
+from elastic_cp.model.control import periods
 from elastic_cp.model.exchange import Plan, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.subsets import Subset, moved
@@ -127,3 +128,30 @@ def test_the_momentum_is_a_product_of_powers(part, onward):
     wanted = rows * growths[0] ** part * growths[1] ** onward
     assert np.allclose(extrapolate_positive(rows, before, part, started, onward), wanted, rtol=2e-6, atol=0)
     assert np.array_equal(extrapolate_positive(rows + 1, rows + 1, part, rows + 1, onward), rows + 1)
+
+
+@pytest.mark.parametrize("slowdowns", [{}, {3: 5}], ids=str)
+def test_dear_exchanges_get_a_second_pass_and_are_fewer(entries, monkeypatch, slowdowns):
+    monkeypatch.setattr(touched_rows, "LEAST_FLOATS", 0)
+    tensor, options = Partitioned(*entries, SHAPE, (8, 1, 1)), {"searchers": 0, "entry_s": 1e-4}
+    cheap, dear = (
+        Job(tensor, Settings(rank=RANK), exchange_s=each, slowdowns=slowdowns, **options).run()
+        for each in (0.01, 2.0)
+    )
+    assert cheap.verdict is dear.verdict is Verdict.CONVERGED
+    assert cheap.passes <= cheap.exchanges + 1e-6 and dear.passes > 1.5 * dear.exchanges
+    assert dear.exchanges < cheap.exchanges and dear.fit() > 0.99 * cheap.fit()
+
+
+def test_second_passes_rest_where_single_ones_do(entries, start, monkeypatch):
+    """Blocks differ, so a biased local step would lead away from the optimum."""
+    _, job = jobs(entries, start, monkeypatch)
+    monkeypatch.setattr(job.controller, "_shows_convergence", lambda: False)
+    monkeypatch.setattr(job.controller, "_may_guess", lambda _: False)
+    for _ in range(60):
+        job.step()
+    rested, passes = job.fit(refit=True), job.passes
+    monkeypatch.setattr(periods, "REPEATED_FROM", -1)
+    for _ in range(20):
+        job.step()
+    assert job.passes > passes + 35 and job.fit(refit=True) > rested - 1e-6

@@ -42,6 +42,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     passes: float = 1.0
     """The period's length in passes over the block, unless the user gave a period. With none, the step
     only gathers late blocks, which drop the period that they are in."""
+    mass: tuple[float, ...] = ()
+    """Poisson, with two passes: each component's count in the center."""
     step: float = 1.0
     """Multiplies the replica's own step size. Halved at each plateau, until the replica is precise."""
     caution: float = 1.0

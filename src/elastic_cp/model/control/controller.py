@@ -563,13 +563,15 @@ class Controller:
         )
         estimated = self._running.estimates > 0 and is_near and self._has_long_passes()
         self._running.estimates = MOST_ESTIMATES if anchor else (self._running.estimates - 1) * estimated
+        mass = () if first or anchor or estimated else self._mass_for_two_passes()
         return replace(
             self._common_plan(),
             barrier=waits,
             brief=self._may_be_brief(),
             prompt=not self._quorum.behind,
             anew=waits,
-            passes=self._passes(),
+            passes=2.0 if mass else self._passes(),
+            mass=mass,
             caution=self._running.caution,
             momentum=self._momentum(),
             onward=self._onward(),
@@ -579,6 +581,14 @@ class Controller:
             anchor=anchor,
             estimated=estimated,
         )
+
+    def _mass_for_two_passes(self) -> tuple[float, ...]:
+        mass, is_whole = self._running.mass, self._memory.share == self._running.caution == 1
+        if mass is None or not (
+            is_whole and self._is_plain() and self._periods.repeats_passes(self._problem)
+        ):
+            return ()
+        return tuple(mass.tolist())
 
     def _may_estimate(self) -> bool:
         """The first whole pass takes in what is new, and the next few mostly show convergence."""

@@ -4,11 +4,15 @@ import math
 
 from elastic_cp.model.control.tally import Tally
 from elastic_cp.model.exchange import Plan
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.training.touched_rows import thinned_modes
 
 FREE_S = 0.05
 """So much of an exchange is not counted, or a busy machine's clock would steer the smallest fits."""
 DOUBLED_FROM = (3.0, 10.0)
 """The costs from which two passes pay, which save a fifth of the exchanges, and four, which save a third."""
+REPEATED_FROM = 1.5
+"""The cost from which a second pass of EM pays on a wide tensor. It saves a quarter, and a third no more."""
 
 
 class Periods:
@@ -32,3 +36,8 @@ class Periods:
     @property
     def passes(self) -> float:
         return 2.0 ** sum(self.cost > each for each in DOUBLED_FROM)
+
+    def repeats_passes(self, problem: Problem) -> bool:
+        """Whether EM's period is to have a second pass (`local_passes.py`)."""
+        is_wide = bool(thinned_modes(problem)) and not problem.fixed
+        return is_wide and problem.settings.method == "elastic" and self.cost > REPEATED_FROM

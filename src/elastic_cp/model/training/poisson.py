@@ -37,6 +37,7 @@ from elastic_cp.model.solvers.exposure import (
 )
 from elastic_cp.model.solvers.steps import lists_its_cells
 from elastic_cp.model.solvers.units import ridge_for_counts
+from elastic_cp.model.training import local_passes
 from elastic_cp.model.training.block_loss import kernel_can_score, poisson_null_losses, poisson_score
 from elastic_cp.model.training.budget import MANY_SLICES, Budget, is_large
 from elastic_cp.model.training.groups import Groups
@@ -160,8 +161,8 @@ class PoissonReplica:
         first_slice = self._first_of_the_last(self._sampled_part if anchor else plan.share)
         entries = int(starts[-1] - starts[first_slice])
         batches = min(max(1, entries // (BATCH_ENTRIES_PER_ROW * self._shared_rows + 1)), MOST_BATCHES)
-        if self._thinned:
-            batches = 1
+        if self._thinned or plan.mass:
+            batches = 1  # Most of its rows would be in only one.
         if self._problem.threads > 1:
             batches = 1  # Such a block has few nonzeros a row, and no other blocks to save exchanges with.
         if self._problem.fixed:
@@ -235,6 +236,8 @@ class PoissonReplica:
         if anchor:
             counts, looseness, weight = completed(anchor.estimate(sampled)), 0.0, 1.0
             budget.spend(entries)
+        elif plan.mass and self._total:
+            counts, looseness, weight = self._pass_twice(plan, budget, center, start, own, stopped), 0.0, 1.0
         else:
             counts, looseness, weight = self._run_period(plan, budget, start, own, observed[1:], completed)
         self._unobserved = self._complete_replicated(start, own)
@@ -602,6 +605,37 @@ class PoissonReplica:
         ]
         self._tied = [_normalised(rows) for rows in counts]
         return counts, ending.weight / (plan.pull + TINY), min(1.0, plan.pull * self._problem.blocks)
+
+    def _pass_twice(
+        self, plan: Plan, budget: Budget, center: Start, start: Start, own: Array, stopped: Callable[[], bool]
+    ) -> list[Array]:
+        """Returns the second pass's counts, or the first's if the period is stopped before it."""
+        kernel, entries, mass = self._kernel, len(self._block.values), np.array(plan.mass)
+
+        def run() -> None:
+            kernel.seek(0)
+            end = budget.done + entries
+            while budget.done < end and not (budget.done > end - entries and stopped()):
+                budget.spend(kernel.advance(min(self._chunk(entries), end - budget.done)))
+
+        self._load_slices(start, own, INNER)
+        kernel.set_shared(start.shared, start.sums)
+        counts = kernel.count(run)
+        if stopped() or not self._held:
+            return counts
+        scale = self._scale_of(counts)
+        for mode, new, rows, leverages in zip(
+            self._shared_modes, counts, center.shared, self._leverages, strict=True
+        ):
+            local_passes.predict_center(new, scale, self._held[mode], rows, mass, leverages)
+        kernel.set_shared(counts)
+        return kernel.count(run)
+
+    @functools.cached_property
+    def _leverages(self) -> list[Array]:
+        margins = by_row(self._block, self._margins)
+        shares = {mode: own_shares(self._block, self._margins, mode) for mode in self._shared_modes}
+        return [local_passes.leverages(own * margins[mode] / self._unit, own) for mode, own in shares.items()]
 
     def _on_touched_rows(self, mode: int, expected: Term) -> Term:
         """The block's counts as the center expects them, once they are known to be where its entries are."""
