@@ -131,16 +131,19 @@ def test_the_momentum_is_a_product_of_powers(part, onward):
 
 
 @pytest.mark.parametrize("slowdowns", [{}, {3: 5}], ids=str)
-def test_dear_exchanges_get_a_second_pass_and_are_fewer(entries, monkeypatch, slowdowns):
+def test_dear_exchanges_get_a_second_pass_and_gain_more(entries, monkeypatch, slowdowns):
     monkeypatch.setattr(touched_rows, "LEAST_FLOATS", 0)
     tensor, options = Partitioned(*entries, SHAPE, (8, 1, 1)), {"searchers": 0, "entry_s": 1e-4}
     cheap, dear = (
-        Job(tensor, Settings(rank=RANK), exchange_s=each, slowdowns=slowdowns, **options).run()
-        for each in (0.01, 2.0)
+        Job(tensor, Settings(rank=RANK), exchange_s=each, slowdowns=slowdowns, **options)
+        for each in (0.01, 20)
     )
-    assert cheap.verdict is dear.verdict is Verdict.CONVERGED
-    assert cheap.passes <= cheap.exchanges + 1e-6 and dear.passes > 1.5 * dear.exchanges
-    assert dear.exchanges < cheap.exchanges and dear.fit() > 0.99 * cheap.fit()
+    for job in (cheap, dear):
+        while job.exchanges < 4:
+            job.step()
+    assert cheap.passes < 1.1 * cheap.exchanges and dear.passes > dear.exchanges + 1.5
+    assert dear.fit(refit=True) > cheap.fit(refit=True)
+    assert dear.run().verdict is Verdict.CONVERGED
 
 
 def test_second_passes_rest_where_single_ones_do(entries, start, monkeypatch):

@@ -39,6 +39,9 @@ class EarlierRows(msgspec.Struct, frozen=True):
     rows: np.ndarray
     is_sample: bool = False
     """Whether these are a long mode's, which are sent to number the components. No result keeps them."""
+    first_piece: int = 0
+    piece_rows: int = 0
+    """Unless it is 0, `rows` is empty, and they are in pieces of so many (`earlier_pieces.py`)."""
 
 
 def matched(labels: Labels, known: Labels) -> Array:
@@ -52,6 +55,12 @@ def matched(labels: Labels, known: Labels) -> Array:
 
 def _one_each(exact: Array, loose: Array) -> Array:
     return np.where((loose < 0) | np.isin(loose, exact), exact, loose)
+
+
+def possible_matches(labels: Labels, known: Labels) -> Array:
+    """The rising positions of the known labels that any of these has, however it is spelled."""
+    positions = np.union1d(*_candidates(labels, known))
+    return np.asarray(positions[positions >= 0], np.int64)
 
 
 def is_respelled(labels: Labels, known: Labels) -> bool:

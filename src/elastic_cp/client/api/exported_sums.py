@@ -45,7 +45,7 @@ async def fetched_sums(
     if (
         warm
         and origin
-        and len(warm.rows.files) > 1
+        and warm.piece_files.start > 1
         and not kept_sums.has_own_past(kept_sums.whole_dates(summary), origin.dates)
     ):
         earlier = stored_format.unpack(await packed(warm.rows, 1), Sums)

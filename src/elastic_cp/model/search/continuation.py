@@ -14,10 +14,12 @@ from elastic_cp.model.search.likeness import twins
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import RENAMING_GAIN
 from elastic_cp.model.solvers import ill_conditioning
+from elastic_cp.model.subsets import Subsets
 from elastic_cp.model.training.assign_replica import UNKNOWN
 from elastic_cp.model.training.block_loss import poisson_null_losses
 from elastic_cp.model.training.masked_samples import shared_lifts
 from elastic_cp.model.training.slice_rows import INNER, slice_totals
+from elastic_cp.model.training.touched_rows import by_row, thinned
 
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
@@ -63,11 +65,15 @@ def counted(
     margins: list[Array],
     rows: list[Array],
     by_days: Sequence[Array | None] = (),
+    subsets: Subsets | None = None,
 ) -> Counted:
     """`margins` and `rows` are those of the modes other than the slice mode. A new label's row is NaN.
 
     `by_days` has the rows to count with for each mode of days, under the new calendar. Others have None.
+    A mode with one of the `subsets` has only the rows that the sample touches.
     """
+    if subsets:
+        sample, margins, rows = _with_rests(sample, margins, rows, subsets)
     unit, rank = problem.totals.absolute / problem.totals.nnz, problem.settings.rank
     block, shared = sample.block, [np.fmax(each, np.float32(UNKNOWN)) for each in rows]
     shares = np.array(earlier.weights) / sum(earlier.weights)
@@ -95,6 +101,23 @@ def counted(
         # New dates start as the mean of their weekday, which may not tell the patterns apart.
         gain = min(gain, count([each / each.sum(axis=0) for each in shared])[2])
     return Counted(counts, observed, gain, distance, bool(twins(shared).any()))
+
+
+def _with_rests(
+    sample: Sample, margins: list[Array], rows: list[Array], subsets: Subsets
+) -> tuple[Sample, list[Array], list[Array]]:
+    """An earlier column sums to 1, so its rest is what the given rows leave."""
+    own = sample.block.slice_mode
+    block, of_all = thinned(sample.block, [*margins[:own], np.zeros(0), *margins[own:]], subsets)
+    margins = by_row(block, of_all)
+    del margins[own]
+    rows = [
+        np.vstack([each, np.maximum(1 - np.nansum(each, 0, np.float64), 0)], dtype=np.float32)
+        if place + (place >= own) in subsets
+        else each
+        for place, each in enumerate(rows)
+    ]
+    return replace(sample, block=block), margins, rows
 
 
 def _divided(

@@ -9,6 +9,8 @@ import weakref
 from collections.abc import Iterable
 from functools import partial
 
+import numpy as np
+
 from elastic_cp.errors import ElasticError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.control import Control
@@ -22,6 +24,7 @@ from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Get
+from elastic_cp.tensor.earlier_pieces import fetched
 from elastic_cp.tensor.factor_files import EarlierRows
 
 INVENTORY_TIMEOUT_S = 5.0
@@ -51,10 +54,18 @@ async def lately_alive(control: Control) -> list[Member]:
 
 async def warm_rows(control: Control, record: JobRecord, patience: Patience) -> dict[str, EarlierRows]:
     """The rows that the job started from, by mode. They are waited for, as a version's own are."""
-    assert record.warm_start
-    what = f"the rows that job {record.id} was warm-started from"
-    data = await fetch(control, record.id, record.warm_start.rows, 0, what, patience)
-    return stored_format.unpack(data, dict[str, EarlierRows])
+    warm, what = record.warm_start, f"the rows that job {record.id} was warm-started from"
+    assert warm
+
+    async def piece(number: int) -> Array:
+        data = await fetch(control, record.id, warm.rows, warm.piece_files[number], what, patience)
+        return stored_format.unpack(data, np.ndarray)
+
+    data = await fetch(control, record.id, warm.rows, 0, what, patience)
+    return {
+        name: await fetched(mode, np.arange(len(mode.labels)), piece) if mode.piece_rows else mode
+        for name, mode in stored_format.unpack(data, dict[str, EarlierRows]).items()
+    }
 
 
 async def fetch(

@@ -21,6 +21,7 @@ from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S, RollCall
 from elastic_cp.protocol.storage import pieces, small_files
 from elastic_cp.protocol.storage.messages import Put, ReplicaHolder
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
+from elastic_cp.tensor import earlier_pieces
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
@@ -87,9 +88,10 @@ class Uploader:
         self, job: str, modes: Sequence[str], rows: Mapping[str, EarlierRows], sums: Sums | None
     ) -> WarmStart:
         path = f"{job}/warm"
-        files = [stored_format.pack(dict(rows)), *([stored_format.pack(sums)] if sums else [])]
+        first, pieces = earlier_pieces.cut(rows)
+        files = map(stored_format.pack, [first, *([sums] if sums else []), *pieces])
         stored = [await self._send(f"{path}/{index}", data) for index, data in enumerate(files)]
-        return WarmStart(tuple(modes), Folder(path, tuple(stored)))
+        return WarmStart(tuple(modes), Folder(path, tuple(stored)), len(pieces))
 
     async def send_lists(self, job: str, spec: Spec, lists: label_files.JobLists) -> Folder:
         path = f"{job}/{label_files.folder_name(label_files.LISTS, spec)}"

@@ -48,6 +48,12 @@ class WarmStart(msgspec.Struct, frozen=True):
     """The names of all modes of the earlier result."""
     rows: Folder
     """`EarlierRows` by mode name, and in a second file any earlier sums by day, for the export."""
+    pieces: int = 0
+    """So many last files have the rows of large modes."""
+
+    @property
+    def piece_files(self) -> range:
+        return range(len(self.rows.files) - self.pieces, len(self.rows.files))
 
 
 class Spec(msgspec.Struct, frozen=True, kw_only=True):

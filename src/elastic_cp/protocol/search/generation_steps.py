@@ -28,6 +28,7 @@ from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
 from elastic_cp.protocol.search import stand_ins, teams
 from elastic_cp.protocol.search.teams import Searcher
+from elastic_cp.protocol.search.warm_rows import located_pieces
 from elastic_cp.protocol.storage.messages import Located
 
 T = TypeVar("T")
@@ -251,6 +252,7 @@ def _setting(
         schema=layout.schema,
         layer_sizes=layout.layer_sizes,
         dictionaries=shared_dictionaries(view, layout),
+        warm_pieces=located_pieces(view),
         alike=layout.alike,
         training=training,
         validation=validation,

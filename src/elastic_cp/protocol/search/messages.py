@@ -20,6 +20,7 @@ class SearchSetting(msgspec.Struct, frozen=True, kw_only=True):
     problem: Problem
     schema: Schema
     layer_sizes: tuple[tuple[int, ...], ...]
+    warm_pieces: tuple[Located, ...] = ()
     dictionaries: tuple[Located, ...]
     """Of the shards of every mode but the slice mode, in order."""
     alike: bool

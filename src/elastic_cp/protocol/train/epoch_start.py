@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs.view import Stall, View, by_node, some
 from elastic_cp.protocol.search import generation_steps
+from elastic_cp.protocol.search.warm_rows import located_pieces
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train import ranks
@@ -73,6 +74,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
     dictionaries = (
         generation_steps.shared_dictionaries(view, layout) if warm and warm.rows == first_rows else ()
     )
+    pieces = located_pieces(view) if warm and warm.rows == first_rows else ()
     earlier = await earlier_shards(view, layout) if warm and warm.rows == first_rows else {}
     assigned = _assignment_orders(view, assignment, start) if assignment else {}
 
@@ -101,6 +103,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
             warm_rows if needs_warm else None,
             dictionaries if needs_warm else (),
             assigned.get(node),
+            pieces if needs_warm else (),
         )
 
     if assignment and start.sources and loss_of(layout.problem).by_counts:

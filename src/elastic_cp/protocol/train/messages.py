@@ -146,6 +146,7 @@ class Serve(Request[None], frozen=True):
     dictionaries: tuple[Located, ...] = ()
     """Of every mode but the slice mode, if the rows of `warm_start` have another job's labels."""
     assigned: AssignmentOrder | None = None
+    warm_pieces: tuple[Located, ...] = ()
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):

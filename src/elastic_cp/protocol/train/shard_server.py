@@ -22,6 +22,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.memory_budget import LEAST_ROOM
 from elastic_cp.protocol.epochs.session import Session
+from elastic_cp.protocol.search.warm_rows import rows_for
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.earlier_version import continued_rows
 from elastic_cp.protocol.train.owner import (
@@ -291,27 +292,33 @@ class Serving:
         names = {mode: request.schema.modes[mode].name for mode in labels if mode != problem.slice_mode}
 
         def rows(mode: int, of: Labels) -> Array:
-            return earlier_rows(earlier, names[mode], of, problem.settings.rank, problem.assigning)
+            return earlier_rows(known, names[mode], of, problem.settings.rank, problem.assigning)
+
+        async def known_of(wanted: dict[int, Labels]) -> dict[str, EarlierRows]:
+            by_name = {name: wanted[mode] for mode, name in names.items() if mode in wanted}
+            return await rows_for(session, earlier, request.warm_pieces, by_name)
 
         def alone() -> Rows:
             return {
                 mode: rows(mode, labels[mode])
                 for mode, name in names.items()
-                if not (request.dictionaries and name in earlier)
-                or not (mode in problem.fixed or is_respelled(labels[mode], earlier[name].labels))
+                if not (request.dictionaries and name in known)
+                or not (mode in problem.fixed or is_respelled(labels[mode], known[name].labels))
             }
 
-        def among(shards: list[Dictionary]) -> Rows:
-            whole = joined(shards, list(names.keys() - found.keys()))
+        def among(whole: Dictionary) -> Rows:
             matched = {mode: rows(mode, each) for mode, each in whole.labels.items()}
             for mode in matched.keys() & problem.fixed:
                 matched[mode] = held_rows(problem, matched[mode], whole.margins[mode])
             return {mode: own[labels[mode].positions_in(whole.labels[mode])] for mode, own in matched.items()}
 
+        known = await known_of(labels)
         found = await session.threads.compute(alone)
         if len(found) < len(names):
             shards = await every(session.store.load(each, Dictionary) for each in request.dictionaries)
-            found |= await session.threads.compute(lambda: among(shards))
+            whole = await session.threads.compute(lambda: joined(shards, list(names.keys() - found.keys())))
+            known = await known_of(whole.labels)
+            found |= await session.threads.compute(lambda: among(whole))
         return found
 
     def _first_rows(self, request: m.Serve, dictionary: Dictionary, matched: Rows) -> Rows:
