@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -22,7 +23,7 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
 ):
     plans, exchanged = iter([Plan(passes=0), Plan(refit=True), None]), []
 
-    problem = SimpleNamespace(slice_mode=0, settings=SimpleNamespace(is_poisson=False))
+    problem = SimpleNamespace(slice_mode=0)
     order = Work(None, problem, 0, 0, {}, Plan(brief=brief), {}, (), 0, None, ())
 
     class Link:
@@ -54,7 +55,9 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
     blocks = {0: SimpleNamespace(block=SimpleNamespace(indices=None))}
     threads = SimpleNamespace(compute=compute)
     working = worker.Working(
-        SimpleNamespace(scope=Scope(), threads=threads, periods=Periods(), blocks=blocks)
+        SimpleNamespace(
+            scope=Scope(), threads=threads, periods=Periods(), blocks=blocks, subsets_of=mock.AsyncMock()
+        )
     )
     monkeypatch.setattr(worker, "Link", lambda *_: Link())
     monkeypatch.setattr(working, "_replica", replica)

@@ -12,6 +12,8 @@ from elastic_cp.protocol.core.zones import Topology, name_order
 from elastic_cp.tensor.layout.grid import Sharding
 
 STAND_IN_REPLICA_HOLDERS = 3
+LARGE_SHARD_BYTES = 256_000
+"""Of what a block touches. While shards are larger, a column of the mesh gains from another owner."""
 NODES_A_SPARE = 64
 """One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
@@ -162,7 +164,8 @@ def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh:
         wanted = math.isqrt(round_bytes // 25_000)
     else:
         wanted = max(32, math.isqrt(round_bytes // 100_000))
-    return min(mesh.width if relayed else len(workers), max(2, min(blocks, wanted)))
+    most = max(mesh.width, min(len(workers), shared_bytes // LARGE_SHARD_BYTES)) if relayed else len(workers)
+    return min(most, max(2, min(blocks, wanted)))
 
 
 def place_blocks(

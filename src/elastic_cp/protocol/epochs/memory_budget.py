@@ -1,5 +1,6 @@
 """How much of a job a node keeps in memory. It takes the other nodes of its host to need the same."""
 
+import itertools
 import math
 from collections.abc import Sequence
 
@@ -9,6 +10,7 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.subsets import Subsets
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid
 
@@ -31,8 +33,10 @@ def room_for_loading(pool: Pool, cores: int, grid: Grid, rows: int) -> float:
     return max(ROOM_WHILE_LOADING * (left - needs.lanes_bytes(each, pool.budget)), LEAST_ROOM * pool.budget)
 
 
-def room_for_fitting(pool: Pool, problem: Problem, blocks: Sequence[Block]) -> float:
-    """For the node's entries and private rows. It is infinite if they all fit."""
+def room_for_fitting(
+    pool: Pool, problem: Problem, blocks: Sequence[Block], subsets: Sequence[Subsets] = ()
+) -> float:
+    """For the node's entries and private rows. It is infinite if they all fit. `subsets` are by block."""
     if pool.budget == math.inf or not blocks:
         return math.inf
     grid = Grid(problem.grid, problem.slice_mode, threads=problem.threads)
@@ -42,7 +46,7 @@ def room_for_fitting(pool: Pool, problem: Problem, blocks: Sequence[Block]) -> f
     def peak(own: list[needs.Memory]) -> int:
         return needs.fitting_bytes([own] * busy + [[]] * (nodes - busy))
 
-    own = [_memory(block, grid, problem) for block in blocks]
+    own = [_memory(block, its or {}, grid, problem) for block, its in itertools.zip_longest(blocks, subsets)]
     if peak(own) <= has:
         return math.inf
     left = (1 - needs.SHARE_FOR_STREAMING) * has - peak([each.least() for each in own])
@@ -60,8 +64,8 @@ def _busy(nodes: int, grid: Grid) -> int:
     return max(1, min(nodes // grid.threads, grid.blocks))
 
 
-def _memory(block: Block, grid: Grid, problem: Problem) -> needs.Memory:
-    memory = needs.block_memory(_extent(block), grid, problem.settings)
+def _memory(block: Block, subsets: Subsets, grid: Grid, problem: Problem) -> needs.Memory:
+    memory = needs.block_memory(_extent(block, subsets), grid, problem.settings)
     if not (block.mask and block.slice_mode in block.mask.modes):
         return memory
     slices = block.sizes[block.slice_mode]
@@ -69,6 +73,7 @@ def _memory(block: Block, grid: Grid, problem: Problem) -> needs.Memory:
     return replace(memory, fitting=memory.fitting + 4 * problem.settings.rank * rows)
 
 
-def _extent(block: Block) -> needs.Extent:
-    entries = len(block.values)
-    return needs.Extent(entries, entries, block.values.itemsize, block.sizes, (0,) * len(block.sizes))
+def _extent(block: Block, subsets: Subsets) -> needs.Extent:
+    entries, sizes = len(block.values), block.sizes
+    held = tuple(subsets[mode].count if mode in subsets else size for mode, size in enumerate(sizes))
+    return needs.Extent(entries, entries, block.values.itemsize, sizes, (0,) * len(sizes), held=held)

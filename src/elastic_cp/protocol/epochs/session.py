@@ -17,6 +17,7 @@ from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.subsets import Subsets
 from elastic_cp.model.training.momentum import Momentum
+from elastic_cp.model.training.touched_rows import thinned_modes, touched_rows
 from elastic_cp.protocol.core.numerics import Numerics
 from elastic_cp.protocol.core.peers import Peers
 from elastic_cp.protocol.core.ports import Epoch, Host, Threads
@@ -162,11 +163,19 @@ class Session:
         self.pool.room = memory_budget.room_for_loading(self.pool, self.host.cores, grid, rows)
         return self.pool
 
+    async def subsets_of(self, problem: Problem, block: int) -> Subsets:
+        """The rows that a block holds of its layers. If it may hold only some, it must be on this node."""
+        if not (modes := thinned_modes(problem)):
+            return {}
+        find = functools.partial(touched_rows, problem, self.blocks[block].block)
+        return await self.scope.once(("touched rows", block, *modes), lambda: self.threads.compute(find))
+
     async def make_room_for(self, problem: Problem) -> None:
         """Spills as much of the blocks as the fit needs."""
         note_size(self.opened.party, problem.totals.nnz)
-        pool, blocks = self.pool, [held.block for held in self.blocks.values()]
-        if (room := memory_budget.room_for_fitting(pool, problem, blocks)) == math.inf:
+        pool, blocks = self.pool, {index: held.block for index, held in self.blocks.items()}
+        subsets = [await self.subsets_of(problem, index) for index in blocks if index in self.blocks]
+        if (room := memory_budget.room_for_fitting(pool, problem, [*blocks.values()], subsets)) == math.inf:
             pool.room = room
         else:
             await self.scope.once(("room", *self.blocks), functools.partial(self.spill_blocks, room))

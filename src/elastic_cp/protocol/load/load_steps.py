@@ -107,7 +107,7 @@ async def load(view: View, inputs: Inputs) -> None:
     await refuse_two_spellings(view, inputs.schema, seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries, masked.dark_cells)
     problem = replace(problem, is_masked=masked.mask is not None)
-    memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
+    memory = tuple(needs.block_memory(block.extent.under(problem), grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved))
     senders = view.owners if writer.deferral.lasts else ()  # Or the third copies would cost a write.

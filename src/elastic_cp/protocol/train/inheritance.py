@@ -29,7 +29,7 @@ from elastic_cp.protocol.epochs.periods import Period
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.layers import Layers, subsets_of
+from elastic_cp.protocol.train.layers import Layers
 from elastic_cp.protocol.train.live_center import Start
 
 Holders: TypeAlias = tuple[tuple[str, int], ...]
@@ -126,7 +126,7 @@ async def hand_over(view: View, layout: Layout, start: Start, blocks_back: async
 
 async def inherit(session: Session, request: Inherit) -> None:
     subsets, source = (
-        await subsets_of(session, request.problem, request.block),
+        await session.subsets_of(request.problem, request.block),
         request.source or request.lost,
     )
     assert source is not None
@@ -167,7 +167,7 @@ async def _shares(session: Session, request: Inherit, subsets: Subsets) -> Calla
 
 
 async def get_subsets(session: Session, request: GetSubsets) -> Subsets:
-    return await subsets_of(session, request.problem, request.block)
+    return await session.subsets_of(request.problem, request.block)
 
 
 async def get_lost_counts(session: Session, request: GetLostCounts, layers: Layers | None = None) -> Counts:

@@ -8,21 +8,9 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Proposal
 from elastic_cp.model.paging import paged
-from elastic_cp.model.problem import Problem
 from elastic_cp.model.subsets import Subset, Subsets
-from elastic_cp.model.training.touched_rows import thinned_modes, touched_rows
-from elastic_cp.protocol.epochs.session import Session, Span
+from elastic_cp.protocol.epochs.session import Span
 from elastic_cp.protocol.train.owner import Part, Rows
-
-
-async def subsets_of(session: Session, problem: Problem, block: int) -> Subsets:
-    """The rows that a block holds of its layers. If it may hold only some, it must be on this node."""
-    if not thinned_modes(problem):
-        return {}
-    held = session.blocks[block]
-    return await session.scope.once(
-        ("touched rows", block), lambda: session.threads.compute(lambda: touched_rows(problem, held.block))
-    )
 
 
 class Layers:

@@ -30,7 +30,6 @@ from elastic_cp.protocol.epochs.messages import Exchange
 from elastic_cp.protocol.epochs.periods import Outcome, Period, Worker
 from elastic_cp.protocol.epochs.session import KeptRows, Session, Span
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.layers import subsets_of
 from elastic_cp.protocol.train.link import Link, Reading
 from elastic_cp.protocol.train.owner import Rows, in_memory
 from elastic_cp.protocol.train.predictive_scores import stopped_after
@@ -52,7 +51,7 @@ class Working:
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block
-        link = self._links[block] = Link(session, request, await subsets_of(session, request.problem, block))
+        link = self._links[block] = Link(session, request, await session.subsets_of(request.problem, block))
         self._started.notify()
         if request.goes_on:
             earlier = session.periods.by_block[block].worker
@@ -229,7 +228,7 @@ class Working:
     async def _entries(self, problem: Problem, index: int) -> tuple[Block, list[Array]]:
         """The block and its margins, numbered by the rows that it holds."""
         session = self._session
-        subsets, held = await subsets_of(session, problem, index), session.blocks[index]
+        subsets, held = await session.subsets_of(problem, index), session.blocks[index]
         if not subsets:
             return held.block, held.margins
         renumber = functools.partial(thinned, held.block, held.margins, subsets)

@@ -219,4 +219,5 @@ def content_hash(block: Block, *, has_entries: bool = True) -> int:
 
 def _extent(opened: Opened) -> Extent:
     block, lengths = opened.block, tuple(each.mean_bytes() for each in opened.labels)
-    return Extent(opened.rows, len(block.values), block.values.itemsize, block.sizes, lengths)
+    seen = tuple(map(len, opened.labels))
+    return Extent(opened.rows, len(block.values), block.values.itemsize, block.sizes, lengths, held=seen)

@@ -11,6 +11,7 @@ from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring import zeros
 from elastic_cp.model.search import held_rows, row_groups, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS, may_be_wide
+from elastic_cp.model.training import touched_rows
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import Survey
 from elastic_cp.tensor.source import Mode
@@ -38,9 +39,9 @@ SHARE_FOR_READING = 0.15
 """Of a host's memory. It matters where a host runs many more nodes than it has cores."""
 LABEL_BYTES = 96
 """While labels are gathered, to build a block or to search: each with its margin, and their copies."""
-POISSON_COPIES = (4.25, 20)
-"""Of a private row: the center's, the replica's, a pinned one, and its files on their way. Of a shared row:
-those, the running averages, and the proposals on their way."""
+POISSON_COPIES = (4.25, 14)
+"""Of a private row: the center's, the replica's, a pinned one, and its files on their way. Of a shared row
+that a block holds: a period's five, the running averages, an exchange's on their way, and a score's."""
 GENERAL_COPIES = (13, 26)
 """The same under the other losses."""
 LOG_LINK_COPIES = (13, 46)
@@ -71,6 +72,17 @@ class Extent(msgspec.Struct, frozen=True, array_like=True):
     """The mean length of each mode's labels. 0 for integers."""
     key_bytes: int = 0
     """What a key adds to a row until the block is opened."""
+    held: tuple[int, ...] = ()
+    """The rows that a replica holds of each layer, if not all. A built block has those that it touches."""
+
+    def under(self, problem: Problem) -> "Extent":
+        """Of a built block, with the rows that this fit has it hold."""
+        modes = touched_rows.thinned_modes(problem)
+        held = (
+            own if mode in modes and own <= touched_rows.MOST_TOUCHED * layer else layer
+            for mode, (own, layer) in enumerate(zip(self.held or self.layers, self.layers, strict=True))
+        )
+        return msgspec.structs.replace(self, held=tuple(held))
 
 
 class Memory(msgspec.Struct, frozen=True, array_like=True):
@@ -178,8 +190,10 @@ def _training_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
     copies: list[float] = [shared] * len(extent.layers)
     if grid.counts[grid.slice_mode] == grid.blocks:
         copies[grid.slice_mode] = private
-    pairs = zip(extent.layers, copies, strict=True)
-    return int(sum(layer * (4 * settings.rank * each + 64) for layer, each in pairs))
+    held = extent.held or extent.layers
+    rows = sum(own * 4 * settings.rank * each for own, each in zip(held, copies, strict=True))
+    renumbered = 4 * (len(held) - 1) * extent.entries * (held != extent.layers)
+    return int(rows + 64 * sum(extent.layers) + renumbered)
 
 
 def _scoring_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
@@ -201,7 +215,7 @@ def _predicting_bytes(extent: Extent, grid: Grid, settings: Settings) -> tuple[i
     if not held_out.is_fitted_afresh(problem):
         shared_rows = sum(extent.layers) - extent.layers[grid.slice_mode]
         return (0 if settings.is_poisson else HELD_OUT_COPIES * 4 * settings.rank * shared_rows), 0
-    whole = msgspec.structs.replace(extent, entries=entries, layers=shape)
+    whole = msgspec.structs.replace(extent, entries=entries, layers=shape, held=())
     alone = Grid((1,) * len(shape), grid.slice_mode)
     return 0, _training_bytes(whole, alone, settings) + _scoring_bytes(whole, alone, settings)
 
