@@ -12,7 +12,7 @@ import pytest
 from elastic_cp.protocol.changes import rewriter
 from elastic_cp.tensor.scatter import row_format
 from elastic_cp.tensor.stored import bulk, file_writer, range_rewrite
-from elastic_cp.tensor.stored.columns import Narrow, described, each, pack, unpack
+from elastic_cp.tensor.stored.columns import Narrow, NarrowColumn, described, each, pack, pack_narrow, unpack
 from tests.tensor.stored_support import HeldDataset
 
 MONDAY, DAY_S, TAPS = 20150, 86400, 1500
@@ -95,6 +95,8 @@ def test_a_narrow_field_is_packed_as_its_numbers_are(bits, count):
     rng = np.random.default_rng(bits)
     words = rng.integers(0, 2**64, (count, bits % 3 + 1), np.uint64)[:, -1]
     numbers = (words >> np.uint64(5) & np.uint64(2**bits - 1)).astype(np.int64) - 9
-    packed, *ends = Narrow(words, 5, 2**bits - 1, -9).packed()
+    _, (packed, *ends) = pack_narrow(
+        [NarrowColumn(Narrow(words, 0, 5)), NarrowColumn(Narrow(words, 5, 2**bits - 1, -9))]
+    )
     assert np.array_equal(each(unpack(described(packed, 0, *ends), count), count), numbers)
     assert np.array_equal(packed, pack(numbers)[0])

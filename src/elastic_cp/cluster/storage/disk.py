@@ -26,7 +26,6 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-import numpy as np
 
 from elastic_cp.cluster.storage import erasing_room, files, reserve, write_log
 from elastic_cp.errors import InputError
@@ -117,6 +116,8 @@ class FolderDisk:
 
     async def read_extents(self, name: str, extents: Sequence[tuple[int, int]]) -> bytes | memoryview | None:
         def read(path: Path) -> memoryview:
+            import numpy as np  # Commands import this module. A bytearray would first be filled with zeros.
+
             room, filled = np.empty(sum(size for _, size in extents), np.uint8).data, 0
             with open(path, "rb") as file:
                 for offset, size in extents:

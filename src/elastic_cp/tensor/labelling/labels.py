@@ -133,9 +133,8 @@ class Labels(msgspec.Struct, frozen=True, eq=False):
         """The positions that sort the labels by hash, and labels that share a hash by their text."""
         hashes = self.hashes()
         order = np.argsort(hashes)
-        if self.text is not None:
-            hashes = hashes[order]
-            ties = np.flatnonzero(hashes[1:] == hashes[:-1])
+        hashes = hashes[order]
+        if self.text is not None and len(ties := np.flatnonzero(hashes[1:] == hashes[:-1])):
             tied = np.union1d(ties, ties + 1)
             keys = zip(hashes[tied], self.take(order[tied]).to_list(), order[tied], strict=True)
             order[tied] = [position for _, _, position in sorted(keys)]

@@ -14,7 +14,7 @@ import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.stored.columns import VOID, each, looked_up
+from elastic_cp.tensor.stored.columns import VOID, each
 from elastic_cp.tensor.stored.file_reader import Cut
 from elastic_cp.tensor.stored.key_sieve import may_be_stored
 from elastic_cp.tensor.stored.row_matcher import ORIGIN, Matcher, without
@@ -75,19 +75,18 @@ class Bulk:
 
     def special_rows(self, rows: PackedRows) -> Rows | None:
         """Keeps the others. Gives None, and keeps nothing, if they are too few."""
-        codes, is_in_range = rows.column(self._limits.dated), self._are_in_range(rows)
-        is_usual = self._are_usual(rows, codes)
-        is_unsifted = np.count_nonzero(is_in_range) > MOST_SHARE_IN_RANGE * rows.size
-        is_special = ~is_usual if is_unsifted else ~is_usual | is_in_range
-        if self._limits.is_contested.any():
-            is_special |= np.asarray(looked_up(self._limits.is_contested, codes), np.bool_)
+        limits, is_unusual = self._limits, self._are_unusual(rows)
+        is_special, is_unsifted = is_unusual.copy(), False
+        if (is_in_range := self._are_in_range(rows)) is not None:
+            is_unsifted = bool(np.count_nonzero(is_in_range) > MOST_SHARE_IN_RANGE * rows.size)
+            is_special = is_special if is_unsifted else is_special | is_in_range
+        rows.mark(limits.dated, limits.is_contested, is_special)
         if np.count_nonzero(is_special) > MOST_SPECIAL_SHARE * rows.size:
             return None
-        for own in rows.possible_equals(self._matcher.coarsely_compared):
-            is_special[own] = True
+        rows.mark_equals(self._matcher.coarsely_compared, is_special)
         special, origins = self._unpacked(rows, places := np.flatnonzero(is_special))
-        away = places[is_usual[places]], origins[is_usual[places]]
-        self._held.append(_Held(rows, end_of(rows.labels), is_special, *away, bool(is_unsifted)))
+        away = places[~is_unusual[places]], origins[~is_unusual[places]]
+        self._held.append(_Held(rows, end_of(rows.labels), is_special, *away, is_unsifted))
         return special
 
     def sifted(self, stored: Iterable[Cut], low: int, high: int) -> Iterator[Rows]:
@@ -154,22 +153,22 @@ class Bulk:
             self._lines += special.size
         return special, each(self._matcher.numbered(special).columns[ORIGIN], special.size)
 
-    def _are_usual(self, rows: PackedRows, codes: Array | int) -> Array:
-        limits, found = self._limits, np.ones(rows.size, np.bool_)
+    def _are_unusual(self, rows: PackedRows) -> Array:
+        limits, found = self._limits, np.zeros(rows.size, np.bool_)
         if np.any(undated := rows.column(VOID) & limits.undated_bit):
-            found &= undated == 0
+            found |= undated != 0
         for column, is_allowed in limits.is_allowed.items():
-            if not is_allowed.all():
-                found &= np.asarray(
-                    looked_up(is_allowed, codes if column == limits.dated else rows.column(column)), np.bool_
-                )
+            rows.mark(column, ~is_allowed, found)
         if limits.are_erased and (is_erased := limits.are_erased(rows.labels)).any():
-            found &= np.repeat(~is_erased, rows.lengths)
+            found |= np.repeat(is_erased, rows.lengths)
         return found
 
-    def _are_in_range(self, rows: PackedRows) -> Array:
-        found = np.full(rows.size, self._limits.key_ranges is not None)
-        for column, (least, greatest) in (self._limits.key_ranges or {}).items():
+    def _are_in_range(self, rows: PackedRows) -> Array | None:
+        """None if no row is."""
+        ranges, found = self._limits.key_ranges, np.ones(rows.size, np.bool_)
+        if ranges is None or not all(rows.may_have(column, *own) for column, own in ranges.items()):
+            return None
+        for column, (least, greatest) in ranges.items():
             own = rows.column(column)
             found &= (least <= own) & (own <= greatest)
         return found

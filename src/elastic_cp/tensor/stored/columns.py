@@ -1,5 +1,6 @@
 """What a dataset keeps of each row, as columns of numbers, and how one is packed."""
 
+from collections.abc import Sequence
 from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
@@ -114,22 +115,39 @@ class Narrow(NamedTuple):
     mask: int = (1 << 32) - 1
     base: int = 0
 
-    def packed(self, table: Array | None = None, used: Array | None = None) -> tuple[Array, int, int]:
-        """As `pack`, or of its entries in a table (int32). One of -1 takes the next that is not `used`."""
-        numbers, found = np.empty(count := len(self.words), np.uint32), np.empty(2, np.int64)
-        call("stored_narrow", self._described(), count, table, used, numbers, found)
-        (least, greatest), base = found.tolist(), self.base if table is None else 0
-        packed = _room_for(count, bits := bits_for(least, greatest))
-        if bits:
-            call("stored_pack_narrow", numbers, count, least, bits, packed)
-        return packed, base + least, base + greatest
+    def mark(self, table: Array, are_marked: Array) -> None:
+        """Those rows whose numbers are marked in the table. Both have truths."""
+        call("stored_mark_listed", np.array(self.described(), np.int64), len(self.words), table, are_marked)
 
-    def tally(self, sums: Array) -> None:
-        """Adds 1 to each row's sum (int64)."""
-        call("stored_tally_narrow", self._described(), len(self.words), sums)
+    def described(self) -> tuple[int, ...]:
+        return address(self.words), self.words.strides[0] // 8, *self[1:]
 
-    def _described(self) -> Array:
-        return np.array((address(self.words), self.words.strides[0] // 8, *self[1:]), np.int64)
+
+class NarrowColumn(NamedTuple):
+    field: Narrow
+    table: Array | None = None
+    """int32: its entries are packed instead of the numbers. One of -1 takes the next that is not `used`."""
+    used: Array | None = None
+    tally: Array | None = None
+    """int64: it gains the rows of each number."""
+
+
+def pack_narrow(columns: Sequence[NarrowColumn]) -> list[tuple[Array, int, int]]:
+    """As `pack`, for each of some columns that have the same rows."""
+    if not columns:
+        return []
+    described = np.array(
+        [(*own.field.described(), *map(address, own[1:]), 0, 0, 0) for own in columns], np.int64
+    )
+    rows = len(columns[0].field.words)
+    room = np.empty(len(columns) * (4 * rows + PADDING_BYTES), np.uint8)
+    call("stored_pack_columns", described, len(columns), rows, np.empty(rows, np.uint32), room)
+    found = described[:, -3:].tolist()
+    starts = [0, *(end for _, _, end in found)]
+    return [
+        (room[start:end].copy(), least, greatest)
+        for start, (least, greatest, end) in zip(starts, found, strict=False)
+    ]
 
 
 def _room_for(count: int, bits: int) -> Array:

@@ -6,6 +6,7 @@ Rules:
 - A file has them only where they take little room. A fit that they do not serve counts the rows itself.
 """
 
+import ctypes
 import functools
 import math
 from collections.abc import Mapping, Sequence
@@ -22,6 +23,7 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.stored.columns import QUARTERS_A_DAY, Column, described, each
 from elastic_cp.tensor.stored.file_reader import Cut, OpenFile
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Axes, planned
+from elastic_cp.tensor.sums.tally import HOUR_BITS, NativeSums, native_tables
 
 PLANNED_DAYS = 56
 LEAST_ROWS_A_CELL, MOST_SHARE = 4, 0.0125
@@ -55,37 +57,30 @@ def counted(file: OpenFile, data: Array, dated: int) -> Array | None:
     plan = planned(sizes | {DAY: PLANNED_DAYS, HOUR: HOURS_A_DAY}, has_outages=False)
     if LEAST_ROWS_A_CELL * sum(math.prod(map(sizes.__getitem__, axes)) for axes in plan) > sum(rows):
         return None
-    by_tile = {}
-    for column, _ in places.values():
+    labelled, by_tile = [axis for axis in places if axis not in TIME], []
+    for column in (dated, *map(int, labelled)):
         span = index.span(column, range(len(rows)))
         parts = zip(span.split(data[span.offset :]), index.parts(column).tolist(), strict=True)
-        by_tile[column] = [described(part, 0, *entry[2:]) for part, entry in parts]
-    stored, carries, found = _Stored(dated, []), np.empty(max(rows), np.uint32), np.zeros(2, np.int64)
-    for axes in plan:
-        shape = [sizes[axis] for axis in axes]
-        offsets = {at: own.astype(np.uint32) for at, own in _offsets(places, axes, shape).items()}
-        low_bytes, cells = np.zeros(math.prod(shape), np.uint8), np.zeros(math.prod(shape), np.uint32)
-        columns = np.array(
-            [[(*its, address(own)) for its in by_tile[at]] for at, own in offsets.items()], np.int64
-        )
-        for tile, size in enumerate(rows):
-            call("counts_add", columns[:, tile], len(columns), size, None, low_bytes, carries, found)
-            np.add.at(cells, carries[: found[1]], np.uint32(256))
-        cells = (cells := cells + low_bytes).astype(np.min_scalar_type(cells.max()))
+        by_tile.append([described(part, 0, *entry[2:]) for part, entry in parts])
+    shapes = {axes: [sizes[axis] for axis in axes] for axes in plan}
+    tables = {axes: (np.zeros(own, np.uint32), np.zeros(own, np.uint8)) for axes, own in shapes.items()}
+    stamps = (places[DAY][1] << HOUR_BITS | places[HOUR][1]).astype(np.uint32)
+    its_tables = native_tables(tables, {axis: at for at, axis in enumerate(labelled)})
+    sums, stored = NativeSums(len(plan), False, address(stamps), address(its_tables)), _Stored(dated, [])
+    for columns, size in zip(np.array(by_tile, np.int64).swapaxes(0, 1), rows, strict=True):
+        call("sums_count", columns, len(labelled), size, ctypes.byref(sums))
+    for axes, (cells, low_bytes) in tables.items():
+        cells = (cells := (cells + low_bytes).ravel()).astype(np.min_scalar_type(cells.max()))
         planes = cells.view(np.uint8).reshape(len(cells), -1).T
         stored.tables.append(
-            (axes, shape, [pa.Codec("zstd", 1).compress(own.tobytes(), asbytes=True) for own in planes])
+            (
+                axes,
+                shapes[axes],
+                [pa.Codec("zstd", 1).compress(own.tobytes(), asbytes=True) for own in planes],
+            )
         )
     packed = np.frombuffer(msgspec.msgpack.encode(stored), np.uint8)
     return packed if len(packed) <= MOST_SHARE * len(data) else None
-
-
-def _offsets(places: Places, axes: Axes, shape: Sequence[int]) -> dict[int, Array]:
-    """By column and code, what it adds to a cell's place in such a table."""
-    found: dict[int, Array] = {}
-    for at, (column, own) in enumerate(map(places.__getitem__, axes)):
-        found[column] = found.get(column, 0) + own.astype(np.int64) * math.prod(shape[at + 1 :])
-    return found
 
 
 def add_file(file: OpenFile, places: Places, tables: Mapping[Axes, Array]) -> bool:

@@ -12,10 +12,21 @@ from elastic_cp.model.paging.pool import Page, Pool, Writer
 from elastic_cp.tensor.bindings import fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored import file_sums, long_keys
-from elastic_cp.tensor.stored.columns import FILE, Column, Narrow, Numbers, bits_for, each, pack, range_of
+from elastic_cp.tensor.stored.columns import (
+    FILE,
+    Column,
+    Narrow,
+    NarrowColumn,
+    Numbers,
+    bits_for,
+    each,
+    pack,
+    pack_narrow,
+    range_of,
+)
 from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, checksum
 from elastic_cp.tensor.stored.file_reader import NO_ROWS, OpenFile
-from elastic_cp.tensor.stored.rows import PackedRows, Rows, prefixes
+from elastic_cp.tensor.stored.rows import PackedRows, Rows, ends_of
 
 TILE_ROWS = 1 << 15
 """So many rows wait for a tile, unless it is its file's last."""
@@ -86,23 +97,22 @@ class FileWriter:
         if sum(own.size for own in self._waiting) >= self.tile_rows or key_bytes >= TILE_KEY_BYTES:
             self._make_tiles()
 
-    def add_packed(self, rows: PackedRows, file_of_piece: Array, files: Iterable[int]) -> None:
-        """Takes rows as they travel, which are from these `files`. It makes tiles of them alone."""
+    def add_packed(self, rows: PackedRows, file_of_piece: Array, tallies: Mapping[int, Array]) -> None:
+        """Takes rows as they travel, and makes tiles of them alone.
+
+        `tallies` gain the rows of each code, for some coded columns or for the pieces.
+        """
         if self._waiting:
             self._make_tiles()
-        self._files.update(files)
         ends = rows.ranges[2:].reshape(-1, 2).tolist()
         key_bits = sum(bits_for(*ends[rows.fields[at] or 0]) for at in self._key_columns if rows.fields[at])
-
-        def part(column: int, own: PackedRows) -> _Part:
-            numbers = own.narrow(column) or own.column(column)
-            if column != FILE:
-                return self._column_part(column, numbers, own)
-            pieces = numbers if isinstance(numbers, Narrow) else Narrow(each(numbers, 1))
-            return _Part.of(*pieces.packed(file_of_piece.astype(np.int32)))
-
+        if FILE not in tallies and not self._files.issuperset(file_of_piece.tolist()):
+            tallies = {**tallies, FILE: np.zeros(len(file_of_piece), np.int64)}
         for own in itertools.starmap(rows.of_labels, _tile_ends(rows, rows.size * key_bits // 8)):
-            self._make_tile(own, [part(at, own) for at in range(len(self._columns))])
+            columns = [own.narrow(at) or own.column(at) for at in range(len(self._columns))]
+            self._make_tile(own, columns, {FILE: file_of_piece.astype(np.int32)}, tallies)
+        if FILE in tallies:
+            self._files.update(file_of_piece[tallies[FILE] > 0].tolist())
 
     def spill(self, pool: Pool, pages: Writer) -> None:
         """Nothing is lost if the disk refuses."""
@@ -128,7 +138,7 @@ class FileWriter:
         index = Index(FORMAT, self._long_column, self._columns, tiles.tobytes(), entries.tobytes())
         size = len(index.header) + int(entries["size"].sum())
         room = 2 * len(msgspec.msgpack.encode(index)) + int(file_sums.MOST_SHARE * size)
-        data, filled = fresh_bytes(size + room), 0
+        data, filled = fresh_bytes(size + room, huge=size > 4 << 20), 0
 
         def append(pieces: Iterable[Array]) -> None:
             nonlocal filled
@@ -161,28 +171,37 @@ class FileWriter:
         key_bits = sum(bits_for(*range_of(rows.columns[at])) for at in self._key_columns)
         for ends in _tile_ends(rows, rows.size * key_bits // 8 + long_keys.text_bytes(rows.long_keys)):
             own = rows.of_labels(*ends)
-            self._make_tile(
-                own, [self._column_part(at, own.columns[at], own) for at in range(len(self._columns))]
-            )
+            self._make_tile(own, own.columns[: len(self._columns)], {}, {})
 
-    def _make_tile(self, rows: Rows | PackedRows, columns: list[_Part]) -> None:
-        hashes = prefixes(rows.labels.take(np.array([0, len(rows.labels) - 1])))
-        self._tiles.append((int(hashes[0]), int(hashes[1]), rows.size, rows.value_type))
+    def _make_tile(
+        self,
+        rows: Rows | PackedRows,
+        columns: Sequence[Numbers | Narrow],
+        tables: Mapping[int, Array],
+        tallies: Mapping[int, Array],
+    ) -> None:
+        """A column with one of the `tables` is stored as its entries there."""
+        self._tiles.append((*ends_of(rows.labels), rows.size, rows.value_type))
         self.rows += rows.size
-        parts = [_Part.of(self._packed(Heads(rows.labels, rows.lengths))), *columns]
+        tables, narrow, packed = {**self._numbers, **tables}, {}, dict[int, tuple[Array, int, int]]()
+        for at, own in enumerate(columns):
+            if self._columns[at].has_long_keys:
+                packed[at] = long_keys.pack(rows.long_keys), 0, 0
+            elif isinstance(own, Narrow) or at in tables:
+                field = own if isinstance(own, Narrow) else Narrow(each(own, rows.size))
+                narrow[at] = NarrowColumn(field, tables.get(at), self._used[at], tallies.get(at))
+            else:
+                packed[at] = pack(own)
+        packed.update(zip(narrow, pack_narrow(list(narrow.values())), strict=True))
+        parts = [
+            _Part.of(self._packed(Heads(rows.labels, rows.lengths))),
+            *(_Part.of(*packed[at]) for at in sorted(packed)),
+        ]
         for section, part in zip(self._sections, parts, strict=True):
             section.entries.append(part.entry)
             section.held.append(part.data)
             self.size_bytes += len(part.data)
             self.held_bytes += len(part.data)
-
-    def _column_part(self, column: int, numbers: Numbers | Narrow, rows: Rows | PackedRows) -> _Part:
-        if self._columns[column].has_long_keys:
-            return _Part.of(long_keys.pack(rows.long_keys))
-        if column not in self._lists:
-            return _Part.of(*(numbers.packed() if isinstance(numbers, Narrow) else pack(numbers)))
-        codes = numbers if isinstance(numbers, Narrow) else Narrow(each(numbers, 1))
-        return _Part.of(*codes.packed(self._numbers[column], self._used[column]))
 
     def _packed(self, heads: Heads) -> Array:
         """In bits, unless that took more room than compression in the file's first tile."""

@@ -32,7 +32,6 @@ from elastic_cp.tensor.stored.columns import (
     QUARTERS_A_DAY,
     VOID,
     Column,
-    Narrow,
     Numbers,
     columns_of,
     each,
@@ -501,17 +500,16 @@ class Rewriter:
         )
 
     def _write_bulk(self, rows: PackedRows) -> None:
-        writer, days = self._writer(self._main_week), rows.narrow(self._dated or 0)
-        if rows.size < writer.tile_rows or not days or np.any(rows.column(VOID) & IS_VOID):
+        writer, file_of_piece = self._writer(self._main_week), self._plan.file_of_piece
+        if rows.size < writer.tile_rows or np.any(rows.column(VOID) & IS_VOID):
             writer.add(self._counted(rows))
             return
-        days.tally(self._gains)
-        by_piece, files = np.zeros(len(self._plan.file_of_piece), np.int64), Counter[int]()
-        (rows.narrow(FILE) or Narrow(each(rows.column(FILE), rows.size))).tally(by_piece)
+        by_piece = np.zeros(len(file_of_piece), np.int64)
+        writer.add_packed(
+            rows, file_of_piece, {self._dated or 0: self._gains} | ({FILE: by_piece} if self._contest else {})
+        )
         for piece in np.flatnonzero(by_piece).tolist():
-            files[int(self._plan.file_of_piece[piece])] += int(by_piece[piece])
-        self._rows_written.update(files if self._contest else {})
-        writer.add_packed(rows, self._plan.file_of_piece, files)
+            self._rows_written[int(file_of_piece[piece])] += int(by_piece[piece])
 
     def _counted(self, bulk: PackedRows) -> Rows:
         rows = self._matcher.filed(bulk.unpacked())

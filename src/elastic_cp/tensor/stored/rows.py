@@ -11,7 +11,7 @@ from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import MOST_FIELDS, call
 from elastic_cp.tensor.labelling.labels import Labels, merged_labels, offsets_of
-from elastic_cp.tensor.stored.columns import VALUE, Narrow, Numbers, at, widened
+from elastic_cp.tensor.stored.columns import VALUE, Narrow, Numbers, at, looked_up, widened
 from elastic_cp.tensor.stored.long_keys import or_blank
 from elastic_cp.tensor.tiles.tile import Tile, fill_columns, placed_words
 
@@ -32,7 +32,14 @@ def prefixes(labels: Labels) -> Array:
 
 def end_of(labels: Labels) -> int:
     """Of the range of their rising hashes."""
-    return int(prefixes(labels.slice(len(labels) - 1, len(labels)))[0]) + 1
+    return ends_of(labels)[1] + 1
+
+
+def ends_of(labels: Labels) -> tuple[int, int]:
+    """The prefixes of the first one's hash and of the last one's."""
+    values, text = labels.plain_arrays()
+    call("labels_hash_ends", len(labels), values, text, found := np.empty(2, np.uint64))
+    return int(found[0]) >> 32, int(found[1]) >> 32
 
 
 class Rows(NamedTuple):
@@ -139,6 +146,9 @@ class PackedRows(NamedTuple):
 
     @staticmethod
     def of_tiles(tiles: Sequence[Tile], fields: Sequence[int | None]) -> "PackedRows":
+        if len(tiles) == 1 and (tile := tiles[0]).is_ordered:
+            labels, lengths = tile.labels, tile.lengths
+            return PackedRows(labels, lengths, *placed_words(tiles, [None]), fields, tile.long_keys)
         labels, lengths, places = _merged([(tile.labels, tile.lengths, tile.rows) for tile in tiles])
         keys = _placed_keys([(tile.long_keys, tile.rows) for tile in tiles], places)
         return PackedRows(labels, lengths, *placed_words(tiles, places), fields, keys)
@@ -169,6 +179,18 @@ class PackedRows(NamedTuple):
         word, shift, mask, base = _places(self.ranges.tobytes())[field]
         return Narrow(self.words[:, word], shift, mask, base) if 0 < mask < 1 << 32 else None
 
+    def may_have(self, column: int, least: int, greatest: int) -> bool:
+        field = self.fields[column]
+        first, last = (0, 0) if field is None else self.ranges[2 + 2 * field :][:2].tolist()
+        return first <= greatest and least <= last
+
+    def mark(self, column: int, table: Array, are_marked: Array) -> None:
+        """Those rows whose codes are marked in the table."""
+        if (own := self.narrow(column)) is None:
+            are_marked |= np.asarray(looked_up(table, self.column(column)), np.bool_)
+        elif table[own.base : own.base + own.mask + 1].any():
+            own.mark(table, are_marked)
+
     def without(self, rows: Array) -> "PackedRows":
         """Removes some rising rows in place. It must have no long keys."""
         if not len(rows):
@@ -179,24 +201,22 @@ class PackedRows(NamedTuple):
 
     def unpacked(self, rows: Array | None = None) -> Rows:
         """Some rising rows, or all."""
+        if rows is not None and not len(rows):
+            return Rows(self.labels.slice(0, 0), self.lengths[:0], 0, [0] * len(self.fields), self.value_type)
         numbers, value_type = self._columns(self.fields, rows), self.value_type
         if rows is None:
             return Rows(self.labels, self.lengths, self.size, numbers, value_type, self.long_keys)
         keys = self.long_keys and self.long_keys.take(rows)
         return Rows(*holding(self.labels, self.lengths, rows), len(rows), numbers, value_type, keys)
 
-    def possible_equals(self, compared: Sequence[int]) -> tuple[Array, Array]:
-        """As `Rows.equals`, but rows that only share a hash are among them."""
+    def mark_equals(self, compared: Sequence[int], are_marked: Array) -> None:
+        """Those that `Rows.equals` would give, and a few that only share a hash."""
         fields = sum(1 << field for index in compared if (field := self.fields[index]) is not None)
-        call(
-            "stored_hashes",
-            self.ranges,
-            self.words,
-            self.size,
-            fields,
-            hashes := np.empty(self.size, np.int64),
+        rows, room = (
+            (self.words, self.size, self.lengths, len(self.lengths)),
+            np.empty(self.size + _SPARE_PLACES, np.uint32),
         )
-        return Rows(self.labels, self.lengths, self.size, [hashes], 1).equals([0])
+        call("stored_mark_equals", self.ranges, *rows, fields, room, are_marked)
 
     def _columns(self, fields: Sequence[int | None], rows: Array | None) -> list[Numbers]:
         ends, count = self.ranges[2:].reshape(-1, 2).tolist(), self.size if rows is None else len(rows)

@@ -2,7 +2,7 @@
 
 import ctypes
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -43,6 +43,17 @@ class NativeSums(ctypes.Structure):
         ("stamps", ctypes.c_void_p),
         ("tables", ctypes.c_void_p),
     )
+
+
+def native_tables(tables: Mapping[Axes, tuple[Array, Array]], modes: Mapping[str, int]) -> Array:
+    """As in sums.h. Takes each one's cells and low bytes, and the mode of each axis that is not of time."""
+    described = np.zeros((len(tables), 2 + len(TIME) + MOST_MODES), np.int64)
+    for own, (axes, (cells, low_bytes)) in zip(described, tables.items(), strict=True):
+        own[:2] = address(cells), address(low_bytes)
+        for at, axis in enumerate(axes):
+            place = TIME.index(axis) if axis in TIME else len(TIME) + modes[axis]
+            own[2 + place] = math.prod(cells.shape[at + 1 :])
+    return described
 
 
 class SumsTally:
@@ -132,16 +143,14 @@ class SumsTally:
         if self._long and any(self._long in axes for axes in plan):
             self._slices.append(slices)
             sizes[self._long] = len(slices)
-        self._described = np.zeros((len(plan), 2 + len(TIME) + MOST_MODES), np.int64)
-        for described, (axes, arrays) in zip(self._described, self._tables.items(), strict=True):
+        for axes, arrays in self._tables.items():
             shape = [sizes[axis] for axis in axes]
             if self._long in axes or not arrays:
                 kind = np.float64 if self._native.has_floats else np.uint32
                 arrays.append((np.zeros(shape, kind), np.zeros(shape, np.uint8)))
-            described[:2] = list(map(address, arrays[-1]))
-            for at, axis in enumerate(axes):
-                place = TIME.index(axis) if axis in TIME else len(TIME) + self._modes[axis]
-                described[2 + place] = math.prod(shape[at + 1 :])
+        self._described = native_tables(
+            {axes: arrays[-1] for axes, arrays in self._tables.items()}, self._modes
+        )
         self._native.count, self._native.tables = len(plan), address(self._described)
 
     def _end_part(self) -> None:

@@ -37,14 +37,14 @@ def _even_offsets(length: int, count_bits: int) -> Array:
     return offsets
 
 
-def _tile_in(memory: Array, made: _MadeTile) -> Tile:
+def _tile_in(memory: Array, made: _MadeTile, is_ordered: bool) -> Tile:
     ends = made.ends[:]
     ranges, values, lengths, records, text = (memory[part] for part in map(slice, [0, *ends], ends))
     count = len(lengths) // 4
     if not len(values):
         values = _even_offsets(len(text) // count, count.bit_length())[: count + 1]
     labels = Labels(values.view(np.int64), text if made.labels.text else None)
-    return Tile(labels, lengths.view(np.uint32), made.rows, ranges.view(np.int64), records)
+    return Tile(labels, lengths.view(np.uint32), made.rows, ranges.view(np.int64), records, None, is_ordered)
 
 
 class Lanes:
@@ -57,13 +57,19 @@ class Lanes:
         """No lane has more rows. A giant card puts most into one."""
         self.rows = 0
         """All that were ever added."""
-        self._native = ctypes.c_void_p()
+        self._native, self._orders = ctypes.c_void_p(), form.is_stored
         self._close = freed_with(self, "lanes_close", ctypes.byref(self._native))
         fields = (*HEAD, *form.body)
         codings = np.array([field.coding for field in fields], np.int64)
         pointers = [form.vocabulary(field).pointer() for field in fields]
         vocabularies = (ctypes.c_void_p * len(fields))(*pointers)
-        details = form.vocabulary_hash, form.bucket_bits, form.grid.hash_ranges, int(form.has_text_ids)
+        details = (
+            form.vocabulary_hash,
+            form.bucket_bits,
+            form.grid.hash_ranges,
+            int(form.has_text_ids),
+            int(self._orders),
+        )
         call("lanes_open", ctypes.byref(self._native), len(fields), codings, vocabularies, *details)
 
     def add(self, chunks: Sequence[Chunk], most_rows: int) -> int:
@@ -85,7 +91,7 @@ class Lanes:
         if not made.rows:
             return None
         call("tile_write", self._native, ctypes.byref(made), memory := np.empty(made.ends[-1], np.uint8))
-        return _tile_in(memory, made)
+        return _tile_in(memory, made, self._orders)
 
     def empty(self) -> list[Tile | None]:
         """Makes a tile of each bucket's lane, and forgets the rows.
@@ -98,7 +104,7 @@ class Lanes:
             slab = fresh_bytes(size := max(SLAB_BYTES, made[len(tiles)].ends[-1]), huge=True)
             call("tile_make_many", self._native, ctypes.byref(bucket), made, slab, size)
             for own in made[len(tiles) : bucket.value]:
-                tiles.append(_tile_in(slab, own) if own.rows else None)
+                tiles.append(_tile_in(slab, own, self._orders) if own.rows else None)
                 slab = slab[own.ends[-1] + -own.ends[-1] % 8 :] if own.rows else slab
         tiles += map(self.tile, range(len(tiles), self.buckets))
         self.forget()

@@ -17,7 +17,7 @@ from elastic_cp.tensor.labelling.labels import Labels
 
 class Tile(msgspec.Struct, frozen=True, eq=False):
     labels: Labels
-    """Each once, in no order."""
+    """Each once."""
     lengths: np.ndarray
     """uint32: the rows of each."""
     rows: int
@@ -27,14 +27,19 @@ class Tile(msgspec.Struct, frozen=True, eq=False):
     """uint8: the rows' bodies, label by label. Other labels are codes, which all of a block's tiles share."""
     long_keys: Labels | None = None
     """In an add that has any: each row's, or an empty text. Their codes in the records mean nothing."""
+    is_ordered: bool = False
+    """Its labels are in the order of their hashes."""
 
     @property
     def key_bytes(self) -> int:
         return int(self.long_keys.values[-1]) if self.long_keys else 0
 
 
-def placed_words(tiles: Sequence[Tile], places: Sequence[Array]) -> tuple[Array, Array]:
-    """Ranges that hold all the tiles' rows, and those rows as words (uint64), each at its place (uint32)."""
+def placed_words(tiles: Sequence[Tile], places: Sequence[Array | None]) -> tuple[Array, Array]:
+    """Ranges that hold all the tiles' rows, and those rows as words (uint64), each at its place (uint32).
+
+    A single tile needs no places, if its rows are to stay in their order.
+    """
     pairs = zip(tiles, places, strict=True)
     described = np.array(
         [(*map(address, (tile.ranges, tile.records, own)), tile.rows) for tile, own in pairs]

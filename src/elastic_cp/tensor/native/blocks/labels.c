@@ -15,6 +15,13 @@ VECTORISED Status labels_hash(const Labels *labels, uint64_t *hashes) {
     return OK;
 }
 
+/* Of the first and the last of one or more. */
+Status labels_hash_ends(int64_t count, const int64_t *values, const uint8_t *text, uint64_t *hashes) {
+    hash_some(&(Labels){count, values, text}, 0, 1, hashes);
+    hash_some(&(Labels){count, values, text}, count - 1, 1, hashes + 1);
+    return OK;
+}
+
 /* Makes each of `hashes` that of its row with one more column. */
 VECTORISED Status labels_extend_hashes(uint64_t *restrict hashes, const uint64_t *more, int64_t count) {
     for (int64_t i = 0; i < count; i++) hashes[i] = hash_integer(hashes[i]) ^ more[i];

@@ -49,11 +49,12 @@ static Status learn(Coder *coder, const Labels *vocabulary) {
 
 /* `vocabularies` has one for each field of TEXTS. The caller closes the lanes also if this fails. */
 Status lanes_open(Lanes **opened, int64_t fields, const int64_t *codings, const Labels *const *vocabularies,
-                  uint64_t vocabulary, int64_t bucket_bits, int64_t hash_ranges, int64_t has_text_ids) {
+                  uint64_t vocabulary, int64_t bucket_bits, int64_t hash_ranges, int64_t has_text_ids,
+                  int64_t orders_labels) {
     if (fields > HEAD_FIELDS + MAX_FIELDS) return MALFORMED;
     Lanes *lanes = *opened = calloc(1, sizeof(Lanes));
     if (!lanes) return NO_MEMORY;
-    *lanes = (Lanes){fields, bucket_bits, hash_ranges, has_text_ids, vocabulary};
+    *lanes = (Lanes){fields, bucket_bits, hash_ranges, has_text_ids, orders_labels, vocabulary};
     for (int f = 0; f < fields; f++) {
         Coder *coder = &lanes->coders[f];
         coder->used = NO_CODES;

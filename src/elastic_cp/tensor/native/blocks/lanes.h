@@ -39,11 +39,12 @@ typedef struct {
 /* Scratch memory, first for adding and then for tiling. */
 enum { SEGMENTS, SINGLES_SEGMENTS, CODES, SINGLES_CODES, EXPANDED };
 enum { PENDING_HEADS = EXPANDED + 1, PENDING_BODIES, LENGTHS, BUCKETS, CURSORS, ADDING_BUFFERS };
-enum { SLOTS = ADDING_BUFFERS, IDS, LABELS, NEXT, PLACES, PLACED, OUT_VALUES, OUT_TEXT, OUT_LENGTHS, BUFFERS };
+enum { SLOTS = ADDING_BUFFERS, IDS, LABELS, NEXT, PLACES, PLACED, OUT_VALUES, OUT_TEXT, OUT_LENGTHS };
+enum { HASHED = OUT_LENGTHS + 1, MERGING, RANKS, ORDERED, BUFFERS };
 
 typedef struct {
     int fields, bucket_bits, hash_ranges /* as in grid.py */;
-    bool has_text_ids;
+    bool has_text_ids, orders_labels /* of a tile, by their hashes */;
     uint64_t vocabulary;
     Coder coders[HEAD_FIELDS + MAX_FIELDS];
     Ranges ranges[LISTS]; /* of all the runs */

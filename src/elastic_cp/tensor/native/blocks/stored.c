@@ -63,14 +63,25 @@ INLINE void load_narrow(Narrow field, int64_t start, int count, uint32_t *restri
         for (int64_t i = 0; i < count; i++) numbers[i] = from[i * field.stride] >> field.shift & field.mask;
 }
 
-/* Gives each row's number without the base, or else its entry in `table`, and their range. An entry of -1 first gets
- * the next number that is not `used`. */
-VECTORISED Status stored_narrow(const Narrow *field, int64_t count, int32_t *table, int64_t *used, uint32_t *restrict out,
-                                Range *found) {
+/* Mirrored in stored/columns.py. */
+typedef struct {
+    Narrow field;
+    int32_t *table; /* Unless NULL, its entries are packed in the place of the numbers. One of -1 first gets `used`. */
+    int64_t *used, *tally /* of the numbers, or NULL */;
+    Range range;
+    int64_t end; /* of the packed bytes */
+} NarrowColumn;
+
+/* Gives each row's entry in the table, or else its number without the base, and their range. */
+INLINE Range load_column(const NarrowColumn *column, int64_t count, uint32_t *restrict out) {
+    const Narrow *field = &column->field;
+    int32_t *table = column->table;
+    int64_t *used = column->used, *tally = column->tally ? column->tally + field->base : NULL;
     uint32_t least = UINT32_MAX, greatest = 0, codes[STRIP];
     for (int64_t start = 0; start < count; start += STRIP, out += STRIP) {
         int own = smaller(STRIP, count - start);
         load_narrow(*field, start, own, table ? codes : out);
+        if (tally) UNROLLED for (int i = 0; i < own; i++) tally[(table ? codes : out)[i]]++;
         if (table) {
             int32_t *entries = table + field->base, signs = 0;
             look_up((uint32_t *)entries, codes, own, out);
@@ -83,12 +94,11 @@ VECTORISED Status stored_narrow(const Narrow *field, int64_t count, int32_t *tab
         }
         for (int i = 0; i < own; i++) least = out[i] < least ? out[i] : least, greatest = out[i] > greatest ? out[i] : greatest;
     }
-    *found = (Range){least, greatest};
-    return OK;
+    return (Range){least, greatest};
 }
 
 /* As `stored_pack`. Eight short numbers fill whole bytes, so they need not wait for the eight before. */
-VECTORISED Status stored_pack_narrow(const uint32_t *numbers, int64_t count, uint64_t least, int64_t bits, uint8_t *out) {
+INLINE void pack_narrow(const uint32_t *numbers, int64_t count, uint64_t least, int64_t bits, uint8_t *out) {
     for (; count > 0; count -= STRIP, numbers += STRIP, out += STRIP / 8 * bits) {
         uint64_t words[STRIP];
         if (bits > 16 || count < STRIP + 64) {
@@ -104,15 +114,29 @@ VECTORISED Status stored_pack_narrow(const uint32_t *numbers, int64_t count, uin
             memcpy(out + i * bits, &low, 8), memcpy(out + i * bits + 8, &high, 8);
         }
     }
+}
+
+/* Packs the columns one after another. `out` has room for 4 bytes a row and PADDING for each, and `numbers` for the rows. */
+VECTORISED Status stored_pack_columns(NarrowColumn *columns, int64_t count, int64_t rows, uint32_t *numbers, uint8_t *out) {
+    for (int64_t at = 0, end = 0; at < count; columns[at++].end = end) {
+        Range range = load_column(columns + at, rows, numbers);
+        int64_t bits = bits_for(range.greatest - range.least), bytes = (rows * bits + 7) / 8;
+        uint64_t base = columns[at].table ? 0 : columns[at].field.base;
+        columns[at].range = (Range){base + range.least, base + range.greatest};
+        if (!bits) continue;
+        pack_narrow(numbers, rows, range.least, bits, out + end);
+        memset(out + end + bytes, 0, PADDING), end += bytes + PADDING;
+    }
     return OK;
 }
 
-VECTORISED Status stored_tally_narrow(const Narrow *field, int64_t count, int64_t *restrict sums) {
+/* Marks the rows whose numbers are marked in the table. */
+VECTORISED Status stored_mark_listed(const Narrow *field, int64_t rows, const bool *table, bool *restrict are_marked) {
     uint32_t codes[STRIP];
-    for (int64_t start = 0; start < count; start += STRIP) {
-        int own = smaller(STRIP, count - start);
-        load_narrow(*field, start, own, codes);
-        UNROLLED for (int i = 0; i < own; i++) sums[field->base + codes[i]]++;
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        load_narrow(*field, start, count, codes);
+        UNROLLED for (int i = 0; i < count; i++) are_marked[start + i] |= table[field->base + codes[i]];
     }
     return OK;
 }
@@ -154,7 +178,7 @@ VECTORISED Status stored_place(const uint32_t *slices, const uint32_t *lengths, 
 typedef struct {
     const Ranges *ranges;
     const uint8_t *records;
-    const uint32_t *places;
+    const uint32_t *places; /* or NULL */
     int64_t rows;
 } PlacedTile;
 
@@ -174,7 +198,9 @@ INLINE void place_tile(const PlacedTile *tile, const Packing *to, int value_type
             widen_values(values, count, tile->ranges->value_type, value_type);
             put_fields(to->places[VALUE], written, count, values);
         }
-        for (int i = 0; i < count; i++)
+        for (int64_t i = 0; !tile->places && i < count; i++)
+            for (int w = 0; w < words; w++) placed[(start + i) * words + w] = written[w][i];
+        for (int i = 0; tile->places && i < count; i++)
             for (int w = 0; w < words; w++) placed[(int64_t)tile->places[start + i] * words + w] = written[w][i];
     }
 }
@@ -238,35 +264,52 @@ VECTORISED Status stored_columns(const Ranges *ranges, const uint64_t *placed, c
     return OK;
 }
 
-/* Hashes each placed row's `fields`, for which it has a bit each. */
-VECTORISED Status stored_hashes(const Ranges *ranges, const uint64_t *placed, int64_t count, uint64_t fields,
-                                uint64_t *restrict hashes) {
+/* False also where there is no quick way to tell. */
+INLINE bool are_distinct(const uint32_t *numbers, int64_t count) {
+    uint32_t sorted[WIDE_SORTED + WIDE_SORT_SPARE], ties = 0;
+    if (!vector_bits || count > WIDE_SORTED) return false;
+    wide_sort(numbers, count, sorted);
+    for (int first = 0; first + 1 < count; first += WIDE_LANES)
+        for (int i = first; i < first + WIDE_LANES; i++) ties |= (sorted[i] == sorted[i + 1]) & (i + 1 < count);
+    return !ties;
+}
+
+/* Marks the placed rows that may equal another of their slice in the `fields`, for which it has a bit each. Only a hash
+ * is compared. `hashes` has room for the rows and WIDE_SORT_SPARE more. */
+VECTORISED Status stored_mark_equals(const Ranges *ranges, const uint64_t *placed, int64_t rows, const uint32_t *lengths,
+                                     int64_t slices, uint64_t fields, uint32_t *restrict hashes, bool *are_marked) {
     Packing to = packing_for(ranges);
     Words words;
     uint64_t masks[MAX_FIELDS] = {0}, wanted = 0;
     for (int f = 0; f < to.fields; f++)
         if (fields >> f & 1 && to.places[f].mask)
             masks[to.places[f].word] |= to.places[f].mask << to.places[f].shift, wanted |= (uint64_t)1 << to.places[f].word;
-    for (int64_t start = 0; start < count; start += STRIP, hashes += STRIP) {
-        int own = smaller(STRIP, count - start);
-        load_placed(placed, to.words, wanted, NULL, start, own, words);
-        memset(hashes, 0, own * sizeof *hashes);
+    for (int64_t start = 0; start < rows; start += STRIP) {
+        int count = smaller(STRIP, rows - start);
+        uint32_t *own = memset(hashes + start, 0, count * sizeof *own);
+        load_placed(placed, to.words, wanted, NULL, start, count, words);
         for (int w = 0; w < to.words; w++)
-            for (int i = 0; masks[w] && i < own; i++) {
-                uint64_t mixed = (hashes[i] ^ (words[w][i] & masks[w])) * 0x9e3779b97f4a7c15;
-                hashes[i] = mixed ^ mixed >> 32;
+            for (int i = 0; masks[w] && i < count; i++) {
+                uint32_t low = (own[i] ^ (uint32_t)(words[w][i] & masks[w])) * 0x9e3779b1;
+                own[i] = (low ^ low >> 15 ^ (uint32_t)((words[w][i] & masks[w]) >> 32)) * 0x85ebca6b;
             }
     }
+    Buffer table = {0};
+    for (int64_t slice = 0, start = 0; slice < slices; start += lengths[slice++]) {
+        if (are_distinct(hashes + start, lengths[slice])) continue;
+        uint64_t mask = ((uint64_t)2 << bits_for(lengths[slice])) - 1;
+        uint32_t *firsts; /* from 1 */
+        SCRATCH(firsts, &table, mask + 1);
+        memset(firsts, 0, (mask + 1) * sizeof *firsts);
+        for (int64_t row = start; row < start + lengths[slice]; row++) {
+            uint64_t at = fold(hashes[row]) & mask;
+            while (firsts[at] && hashes[firsts[at] - 1] != hashes[row]) at = (at + 1) & mask;
+            if (firsts[at]) are_marked[row] = are_marked[firsts[at] - 1] = true;
+            firsts[at] = row + 1;
+        }
+    }
+    buffer_free(&table);
     return OK;
-}
-
-/* False also where there is no quick way to tell. */
-INLINE bool are_distinct(const uint32_t *numbers, int64_t count) {
-    uint32_t sorted[WIDE_SORTED + WIDE_SORT_SPARE], ties = 0;
-    if (!vector_bits || count > WIDE_SORTED) return false;
-    wide_sort(numbers, count, sorted);
-    for (int i = 1; i < count; i++) ties |= sorted[i - 1] == sorted[i];
-    return !ties;
 }
 
 /* Lists each row that equals an earlier one of its slice in all `columns`, with the first such row.

@@ -1,5 +1,6 @@
 /* From a bucket's lane to a tile: number its ids, and put the bodies of each together. */
 #include "lanes.h"
+#include "merge.h"
 
 enum { FETCHED_BYTES = 4096 };
 enum { RANGES_PART, VALUES_PART, LENGTHS_PART, RECORDS_PART, TEXT_PART, PARTS }; /* the widest types first */
@@ -165,6 +166,28 @@ static Status spell_labels(Lanes *lanes, const Packing *id, int64_t count, Label
     return OK;
 }
 
+/* Puts a tile's labels in the order of their hashes. `next` has the rows of each as it was numbered, and gets the place
+ * of the first. */
+static Status order_labels(Lanes *lanes, MadeTile *tile, uint32_t *next) {
+    Labels labels = tile->labels;
+    Hashed *hashed;
+    Merged ordered = {0};
+    uint32_t *ranks;
+    SCRATCH(hashed, &lanes->buffers[HASHED], 1 + labels.count);
+    SCRATCH(ranks, &lanes->buffers[RANKS], 2 * labels.count);
+    SCRATCH(ordered.values, &lanes->buffers[ORDERED], labels.count + 1 + labels.values[labels.count] / 8);
+    ordered.values[0] = 0, ordered.text = labels.text ? (uint8_t *)(ordered.values + labels.count + 1) : NULL;
+    for (int64_t i = 0; i < labels.count; i++) hashed[1 + i] = hashed_at(&labels, i);
+    TRY(merge_hashed(hashed, labels.count, &lanes->buffers[MERGING], ranks, &ordered));
+    if (ordered.count < labels.count) return MALFORMED;
+    tile->labels = (Labels){ordered.count, ordered.values, ordered.text};
+    uint32_t *starts = ranks + labels.count;
+    for (int64_t i = 0; i < labels.count; i++) tile->lengths[ranks[i]] = starts[ranks[i]] = next[i];
+    to_starts(starts, labels.count);
+    for (int64_t i = 0; i < labels.count; i++) next[i] = starts[ranks[i]];
+    return OK;
+}
+
 /* Makes a tile in scratch memory. The caller then finds room for it. */
 Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile) {
     Buffer *buffers = lanes->buffers;
@@ -191,16 +214,18 @@ Status tile_make(Lanes *lanes, int64_t bucket, MadeTile *tile) {
     SCRATCH(placed, &buffers[PLACED], rows * body.words);
     memset(next, 0, numbering.count * sizeof *next);
     UNROLLED for (int64_t i = 0; i < groups; i++) next[labels[i]] += groups < rows ? lengths[i] : 1;
-    memcpy(tile->lengths, next, numbering.count * sizeof *next);
-    to_starts(next, numbering.count);
+    TRY(spell_labels(lanes, &id, numbering.count, &tile->labels));
+    if (lanes->orders_labels)
+        TRY(order_labels(lanes, tile, next));
+    else
+        memcpy(tile->lengths, next, numbering.count * sizeof *next), to_starts(next, numbering.count);
     place_rows(labels, lengths, groups, rows, next, places);
     place_bodies(lanes, bucket, &body, places, rows, placed);
-    TRY(spell_labels(lanes, &id, numbering.count, &tile->labels));
     const int64_t count = numbering.count, *values = tile->labels.values;
     bool are_even = lanes->has_text_ids; /* Texts of one length need no offsets of their own. */
     for (int64_t i = 1; are_even && i <= count; i++) are_even = values[i] == i * values[1];
     int64_t bytes[PARTS] = {sizeof(Ranges), are_even ? 0 : (count + lanes->has_text_ids) * sizeof *values,
-                            count * sizeof(uint32_t), rows * body.stride + PADDING, values[count]};
+                            count * sizeof(uint32_t), rows * body.stride + PADDING, lanes->has_text_ids ? values[count] : 0};
     for (int64_t part = 0, end = 0; part < PARTS; part++) tile->ends[part] = end += bytes[part];
     return OK;
 }
