@@ -222,11 +222,11 @@ def write_history(cluster: Cluster, jobs: int, *, kept: bool) -> None:
 
 
 def divided(cores: list[int], machines: int) -> tuple[list[list[int]], list[int], list[int]]:
-    """A core for each machine, and half of the rest each for the ledger and the clients."""
-    rest = cores[machines:]
-    if len(rest) < 2:
-        raise SystemExit(f"{machines} machines need {machines + 2} cores")
-    return [[core] for core in cores[:machines]], rest[: len(rest) // 2], rest[len(rest) // 2 :]
+    """A core for each machine if there are enough. The ledger and the clients halve the rest."""
+    if len(cores) < 3:
+        raise SystemExit("this needs three cores")
+    own, rest = cores[: (count := min(machines, len(cores) - 2))], cores[count:]
+    return [[own[n % count]] for n in range(machines)], rest[: len(rest) // 2], rest[len(rest) // 2 :]
 
 
 def measure(options) -> bool:

@@ -1,7 +1,8 @@
 """Posts over kept TLS connections. aiohttp's client would add a quarter of a second to every command.
 
 A handshake outlives the post that began it, and later posts wait for it. If each began its own, hundreds of
-machines would keep a member busy for ever with handshakes that their callers have given up.
+machines would keep a member busy for ever with handshakes that their callers have given up. For the same
+reason the answer to a cancelled post is still read, so that its connection can be used again.
 """
 
 import asyncio
@@ -15,10 +16,12 @@ import h11
 from elastic_cp.cluster.network.sockets import split_address
 from elastic_cp.cluster.network.tls import Tls
 from elastic_cp.protocol.core import distance
-from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.tasks import Scope, now
 
 READ_BYTES = 1 << 20
 HANDSHAKE_S = 60.0
+LATE_ANSWER_S = 10.0
+"""After a post is cancelled."""
 SILENT_HOST_S = 10
 """A handshake ends sooner if the member's kernel does not answer either."""
 
@@ -81,14 +84,25 @@ class _Line(asyncio.Protocol):
 
 class Poster:
     def __init__(self, tls: ssl.SSLContext) -> None:
-        self._tls = tls
+        self._tls, self._exchanges = tls, Scope()
         self._idle: dict[str, list[_Line]] = defaultdict(list)
         self._opening: dict[str, list[_Line]] = defaultdict(list)
 
     async def post(self, address: str, target: str, body: bytes) -> tuple[int, bytes]:
-        """The answer's status and body. Raises OSError. A cancelled post ends its connection."""
-        line, began = await self._line(address), now()
-        http, status, parts = h11.Connection(h11.CLIENT), 0, []
+        """The answer's status and body. Raises OSError."""
+        exchange = self._exchanges.spawn(self._exchange(await self._line(address), address, target, body))
+        try:
+            await asyncio.wait([exchange])
+        except asyncio.CancelledError:
+            timer = asyncio.get_running_loop().call_later(LATE_ANSWER_S, exchange.cancel)
+            exchange.add_done_callback(lambda _: timer.cancel())
+            raise
+        if exchange.cancelled():
+            raise ConnectionAbortedError("the connection was closed")
+        return exchange.result()
+
+    async def _exchange(self, line: _Line, address: str, target: str, body: bytes) -> tuple[int, bytes]:
+        http, status, parts, began = h11.Connection(h11.CLIENT), 0, [], now()
         headers = [("Host", address), ("Content-Length", str(len(body)))]
         try:
             request = h11.Request(method="POST", target=target, headers=headers)
@@ -111,6 +125,8 @@ class Poster:
         return status, b"".join(parts)
 
     def close(self) -> None:
+        self._exchanges.close()
+        self._exchanges = Scope()
         for lines in (*self._idle.values(), *self._opening.values()):
             while lines:
                 lines.pop().stream.abort()
