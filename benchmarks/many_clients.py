@@ -32,6 +32,7 @@ import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from elastic_cp import Cluster, ElasticError
+from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from tests.cluster.machines import Machines
 from tests.cluster.waiting import eventually
 
@@ -232,7 +233,7 @@ def divided(cores: list[int], machines: int) -> tuple[list[list[int]], list[int]
 def measure(options) -> bool:
     (data := options.folder / "data").mkdir()
     (results := options.folder / "results").mkdir()
-    machines = Machines(options.folder, 3 + options.machines, data_folders=[data])
+    machines = Machines(options.folder, 3 + options.machines, data_folders=[data], entry=DEFAULT_ENTRY)
     for machine in machines[:3]:
         machine.nodes = 0
     node_cores, ledger_cores, client_cores = divided(sorted(os.sched_getaffinity(0)), options.machines)

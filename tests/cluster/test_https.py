@@ -8,9 +8,11 @@ import time
 import pytest
 import uvloop
 
+from elastic_cp.cluster.ledger import https
 from elastic_cp.cluster.ledger.https import NotSent, Poster
 from elastic_cp.cluster.network import sockets
 from elastic_cp.cluster.setup import init
+from elastic_cp.protocol.core import distance
 
 
 async def echo_once(reader, writer):
@@ -63,6 +65,55 @@ def test_a_connection_that_the_server_has_closed_is_not_used_again(tmp_path):
             with contextlib.suppress(OSError):
                 await line.reader.read()
         assert await poster.post(address, "/", b"pong") == (200, b"pong")
+
+    run(tmp_path, scenario)
+
+
+def test_the_connection_of_a_cancelled_post_is_used_again(tmp_path):
+    config = init(tmp_path / "cluster.json", ["127.0.0.1"], [])
+
+    async def main():
+        asked, may_answer, callers = asyncio.Event(), asyncio.Event(), []
+
+        async def answer(reader, writer):
+            callers.append(writer)
+            for body in (b"ping", b"pong"):
+                await reader.readuntil(body)
+                asked.set()
+                await may_answer.wait()
+                writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\n" + body)
+            writer.close()
+
+        async with await asyncio.start_server(answer, "127.0.0.1", 0, ssl=config.server_tls) as server:
+            address = sockets.join_address(*server.sockets[0].getsockname())
+            with contextlib.closing(Poster(config.caller_tls)) as poster:
+                first = asyncio.create_task(poster.post(address, "/", b"ping"))
+                await asked.wait()
+                first.cancel()
+                may_answer.set()
+                async with asyncio.timeout(30):
+                    while not poster._idle[address]:
+                        await asyncio.sleep(0.001)
+                assert (await poster.post(address, "/", b"pong"), len(callers)) == ((200, b"pong"), 1)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(("is_client", "most"), [(True, 1), (False, 6)])
+def test_a_client_has_one_post_at_a_late_member(tmp_path, monkeypatch, is_client, most):
+    monkeypatch.setattr(https, "REPEAT_AFTER_S", 3600)
+
+    async def scenario(poster, address):
+        async def exchange(*_):
+            waiting.append(len(poster._unanswered[address]))
+            await asyncio.sleep(0)
+            return 200, b""
+
+        if is_client:
+            distance.measure(asyncio.get_running_loop())
+        waiting, poster._exchange, poster._line = [], exchange, lambda _: asyncio.sleep(0)
+        await asyncio.gather(*(poster.post(address, "/", b"ping") for _ in range(6)))
+        assert (len(waiting), max(waiting)) == (6, most)
 
     run(tmp_path, scenario)
 

@@ -75,6 +75,16 @@ def test_a_core_is_shared_by_submitter(jobs, share_of_the_first):
     assert not any(map(shares.is_owed, jobs))
 
 
+def test_a_submitter_does_not_give_way_to_a_crowd():
+    shares = CoreShares(lambda: 0.0)
+    verdicts = []
+    for party, spent_s in [(BUSY, 1.0), *((Party(name), 0.1) for name in "abc")]:
+        shares.begin(party)
+        shares.end(party, spent_s)
+        verdicts.append(shares.is_owed(BUSY))
+    assert verdicts == [None, False, False, None] and shares.is_owed(Party("a"))
+
+
 JOBS = {
     name: SimpleNamespace(name=name, party=WEEKLY if "weekly" in name else BUSY, rows=rows)
     for name, rows in {

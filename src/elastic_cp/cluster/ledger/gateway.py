@@ -18,7 +18,6 @@ from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.tasks import abandon, first_found, now
 
 ATTEMPT_S = 10.0
-"""An attempt that is given up takes its connection with it, and the next costs the member a handshake."""
 ROUNDS = 3
 HEDGE_AFTER_S, LATEST_HEDGE_S = 0.4, 1.5
 """Between them it is twice what the last answer took, so that a slow ledger is not given more work."""

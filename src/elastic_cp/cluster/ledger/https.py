@@ -3,6 +3,9 @@
 A handshake outlives the post that began it, and later posts wait for it. If each began its own, hundreds of
 machines would keep a member busy for ever with handshakes that their callers have given up. For the same
 reason the answer to a cancelled post is still read, so that its connection can be used again.
+
+A client also sends a member nothing more while it is late. Hundreds that repeated their calls would keep a
+slow ledger slow for good, and the leader with it. See journal/a-crowd-that-never-collapses.md.
 """
 
 import asyncio
@@ -16,10 +19,12 @@ import h11
 from elastic_cp.cluster.network.sockets import split_address
 from elastic_cp.cluster.network.tls import Tls
 from elastic_cp.protocol.core import distance
-from elastic_cp.protocol.core.tasks import Scope, now
+from elastic_cp.protocol.core.tasks import Scope, Signal, now
 
 READ_BYTES = 1 << 20
 HANDSHAKE_S = 60.0
+REPEAT_AFTER_S = 1.5
+"""etcd has then replaced a paused leader, which loses what the others ask it."""
 LATE_ANSWER_S = 10.0
 """After a post is cancelled."""
 SILENT_HOST_S = 10
@@ -85,12 +90,29 @@ class _Line(asyncio.Protocol):
 class Poster:
     def __init__(self, tls: ssl.SSLContext) -> None:
         self._tls, self._exchanges = tls, Scope()
+        self._unanswered: dict[str, dict[object, float]] = defaultdict(dict)
+        """When each post began."""
+        self._answered = Signal()
         self._idle: dict[str, list[_Line]] = defaultdict(list)
         self._opening: dict[str, list[_Line]] = defaultdict(list)
 
     async def post(self, address: str, target: str, body: bytes) -> tuple[int, bytes]:
         """The answer's status and body. Raises OSError."""
-        exchange = self._exchanges.spawn(self._exchange(await self._line(address), address, target, body))
+        while (wait_s := self._wait_s(address)) > 0:
+            await self._answered.wait(wait_s)
+        self._unanswered[address][key := object()] = now()
+
+        def settle(_: object = None) -> None:
+            del self._unanswered[address][key]
+            self._answered.notify()
+
+        try:
+            line = await self._line(address)
+        except BaseException:
+            settle()
+            raise
+        exchange = self._exchanges.spawn(self._exchange(line, address, target, body))
+        exchange.add_done_callback(settle)
         try:
             await asyncio.wait([exchange])
         except asyncio.CancelledError:
@@ -100,6 +122,13 @@ class Poster:
         if exchange.cancelled():
             raise ConnectionAbortedError("the connection was closed")
         return exchange.result()
+
+    def _wait_s(self, address: str) -> float:
+        """A client leaves a member alone the longer, the more of its posts are unanswered there."""
+        began = self._unanswered[address].values()
+        if not (began and distance.is_measured()):
+            return 0.0
+        return max(began) + REPEAT_AFTER_S * 2.0 ** (len(began) - 1) - now()
 
     async def _exchange(self, line: _Line, address: str, target: str, body: bytes) -> tuple[int, bytes]:
         http, status, parts, began = h11.Connection(h11.CLIENT), 0, [], now()

@@ -10,6 +10,8 @@ HALF_LIFE_S = 5.0
 PRESENT_FOR_S = 1.0
 """A job is still there between two pieces of its work."""
 FORGOTTEN_AFTER_S = 60.0
+MOST_OWED = 2
+"""A piece of work keeps its priority until it ends. Behind ten others it would get a 140th of a core."""
 
 
 @dataclass
@@ -38,7 +40,7 @@ class CoreShares:
         self._book(party, -1, spent_s)
 
     def is_owed(self, party: Party) -> bool | None:
-        """None while it has the node to itself."""
+        """None while it has the node to itself, or would stand still if it gave way to all who are owed."""
         with self._lock:
             now, accounts = self._clock(), self._accounts.items()
             self._accounts = {who: own for who, own in accounts if own.is_within(FORGOTTEN_AFTER_S, now)}
@@ -47,7 +49,9 @@ class CoreShares:
                 for who, own in accounts
                 if who == party or (who.priority == party.priority and own.is_within(PRESENT_FOR_S, now))
             }
-        return None if len(spent) == 1 else spent[party] <= sum(spent.values()) / len(spent)
+        mean_s = sum(spent.values()) / len(spent)
+        owed = {who for who, own in spent.items() if own <= mean_s}
+        return None if len(spent) == 1 or (party not in owed and len(owed) > MOST_OWED) else party in owed
 
     def _book(self, party: Party, calls: int, spent_s: float) -> None:
         with self._lock:

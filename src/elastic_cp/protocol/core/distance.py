@@ -26,6 +26,11 @@ def measure(loop: asyncio.AbstractEventLoop) -> None:
     _quickest_s.setdefault(loop, math.inf)
 
 
+def is_measured() -> bool:
+    """Whether the running loop serves a client."""
+    return asyncio.get_running_loop() in _quickest_s
+
+
 def note_answer(took_s: float) -> None:
     if (loop := asyncio.get_running_loop()) in _quickest_s:
         _quickest_s[loop] = min(_quickest_s[loop], took_s)

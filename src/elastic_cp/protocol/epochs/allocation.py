@@ -20,6 +20,7 @@ import msgspec
 
 from elastic_cp.model.search.tournament import ENOUGH, KEPT, USUAL_RANK
 from elastic_cp.protocol.core import bounds, placement
+from elastic_cp.protocol.core.datasets import PREFIX
 from elastic_cp.protocol.core.ports import Member, Party, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
@@ -45,6 +46,8 @@ HEADROOM = 2
 """A large job leaves this many times the nodes that small ones keep busy, and at most half of all."""
 MOST_SMALL_JOBS_A_NODE = PLACES_A_NODE // 2
 """Of one submitter."""
+TINY_JOBS_A_NODE, TINY_S = 3, 10.0
+"""More would only make each so slow that it saves its stages. One that lasts longer no longer counts."""
 SERVING_AS_JOBS = 2
 """The leader, and one node of each ledger host. Ten analysts' requests take up to two thirds of its core."""
 CROWDED_FOR_S = 30.0
@@ -140,6 +143,8 @@ class Claim:
     """It may have input that only slow machines can describe."""
     fallback_nodes: list[Member] = field(default_factory=list)
     share: Share | None = None
+    began_at: float = -math.inf
+    """When it last got a share after having none."""
     waits: bool = False
     """It has asked for a share in vain, or an earlier leader had it. Only then does it hold up small jobs."""
     memory: Mapping[str, int] = field(default_factory=dict)
@@ -410,6 +415,9 @@ class Allocation:
         alike = [each for each in small if are_alike(each.rows, claim.rows)]
         own = _jobs_by_node([each for each in alike if each.ticket.party == claim.ticket.party])
         full = {node for node, jobs in _jobs_by_node(alike).items() if not has_place(own[node], jobs)}
+        if claim.is_tiny:
+            tiny = _jobs_by_node([each for each in alike if each.is_tiny and now() - each.began_at < TINY_S])
+            full.update(node for node, jobs in tiny.items() if jobs + (node in serving) >= TINY_JOBS_A_NODE)
         ranked = _ranked(claim, self._in_order[1], small_jobs, taken, serving, full)
         ranked.sort(key=passed_over.__contains__)
         ranked.sort(key=self.silent(claim).__contains__)
@@ -420,7 +428,7 @@ class Allocation:
             claim.waits = claim.why_queued is not None
             if claim.waits:
                 return None
-            claim.is_asleep = False
+            claim.is_asleep, claim.began_at = False, now()
             self._turns.start(claim.ticket, self._tickets())
             if any(other.share for other in company) and not claim.only_removes:
                 self._crowded_at = now()
@@ -534,7 +542,10 @@ def block_count(record: JobRecord, workers: int, rows: int, *, spread_out: bool 
     if spec and not (record.is_changing or spread_out):
         if is_tiny(record, rows):
             return 1
-        cost = max(1, sum(record.ranks) / USUAL_RANK) * (1 if spec.settings.is_poisson else OTHER_LOSSES_COST)
+        least = 1 / STORED_ROWS_A_ROW if spec.inputs and spec.inputs[0].startswith(PREFIX) else 1
+        cost = max(least, sum(record.ranks) / USUAL_RANK) * (
+            1 if spec.settings.is_poisson else OTHER_LOSSES_COST
+        )
         useful = min(useful, math.ceil(max(math.sqrt(rows * cost / NODE_COST_ROWS), rows / ROWS_A_NODE)))
     teams = min(len(record.ranks), workers // SMALLEST_TEAM)
     wanted = max(teams * SMALLEST_TEAM if teams > 1 else 4, useful)

@@ -67,6 +67,8 @@ async def _measure(view: View) -> None:
     gap_s = max(ASK_EVERY_S, ASK_EVERY_S_A_NODE * len(view.members))
     while True:
         await asyncio.sleep(gap_s)
+        if not members.speeds.begin_asking(view.members, now(), 0.9 * gap_s):
+            continue
         found, late = await _speeds(view.down, view.members, 0.0, gap_s)
         if 1 < len(late) <= len({node.machine for node in view.members}) / 4:
             # Replies come up the tree together, so one machine may hold up its group's.

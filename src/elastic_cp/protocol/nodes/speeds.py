@@ -8,7 +8,7 @@ shows that at no cost, but also counts the waits for a disk. So a machine that s
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -52,6 +52,7 @@ class Speeds:
         self._latest: dict[str, tuple[Member, float]] = {}
         self._lagged_at: dict[str, float] = {}
         self._tried_at: dict[str, float] = {}
+        self._asked_at: dict[str, float] = {}
         self.latest: dict[str, float] = {}
         """By machine: its share of the usual speed at ordinary work."""
         self.unheard: set[Member] = set()
@@ -61,6 +62,12 @@ class Speeds:
         self.leader_slow_at = -math.inf
         self.paces: dict[Member, float] = {}
         """Of those that have lately trained at an unusual pace, over the usual one."""
+
+    def begin_asking(self, nodes: Sequence[Member], now: float, gap_s: float) -> bool:
+        """False if other jobs have asked all these nodes lately. Each job would otherwise add its calls."""
+        if is_due := any(now - self._asked_at.get(node.id, -math.inf) >= gap_s for node in nodes):
+            self._asked_at |= dict.fromkeys((node.id for node in nodes), now)
+        return is_due
 
     def note(self, speeds: Mapping[Member, float], now: float) -> None:
         """Of ordinary work. Nodes that wait for a slow one have none, so their earlier speeds count."""

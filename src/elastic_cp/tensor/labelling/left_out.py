@@ -50,7 +50,8 @@ def packed(labels: Sequence[str]) -> str:
     lowered = Labels.from_strings(list({*pc.utf8_lower(spelled).to_pylist()} - {*texts}))
     hashes = Labels.from_strings([*labels, *texts]).hashes(), Labels(integers).hashes()
     near = unpadded.hashes() ^ _UNPADDED, lowered.hashes() ^ _LOWERED
-    distinct = np.unique(np.concatenate([*hashes, *near]))
+    every = np.sort(np.concatenate([*hashes, *near]))
+    distinct = np.delete(every, np.flatnonzero(every[1:] == every[:-1]))  # `unique` imports for 50 ms.
     return base64.b64encode(distinct.astype("<u8").tobytes()).decode()
 
 

@@ -8,7 +8,6 @@ import numpy as np
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
-from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Mode
@@ -53,17 +52,6 @@ class CellCounter:
         }
         self._low_bytes: Array | None = None
         self._carries: list[Array] = []
-
-    @property
-    def needs_heads(self) -> bool:
-        """Whether the long column's labels may leave rows out, or are counted for a filter."""
-        question = self._window.question
-        is_a_mode = None in map(question.column_of, question.schema.modes)
-        return (
-            is_a_mode
-            or None in question.sifted
-            or any(map(filtered_users.is_counted, question.options.where))
-        )
 
     def add(self, file: int, cuts: Iterable[Cut]) -> None:
         if self._low_bytes is None:
