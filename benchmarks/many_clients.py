@@ -7,8 +7,9 @@
 The cluster has three ledger hosts and some machines of one node, each on a loopback address, so it needs
 `etcd`. A client is a process with its own name. Under `load` it submits, waits, exports and begins again, and
 asks the nth question 1/n as often as the first. `--kill` ends a machine a third into the run. In a `burst`
-all submit once at the same moment. `history` measures the idle leader and the load, writes copies of a
-finished job's record into the ledger, deletes them unless they are `--kept`, and measures again.
+all submit once at the same moment. `history` measures the load, writes the ids of
+deleted jobs into the ledger, or with `--kept` copies of a finished job's record, and measures the idle
+leader and the load again.
 """
 
 import argparse
@@ -33,7 +34,8 @@ from msgspec.structs import replace
 
 from elastic_cp import Cluster, ElasticError
 from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
-from tests.cluster.machines import Machines
+from elastic_cp.protocol.core.registry import _page_of, encode
+from tests.cluster.machines import Machine, Machines
 from tests.cluster.waiting import eventually
 
 MONDAY, WEEKS, TAPS_A_WEEK, STATIONS, RANK = date(2025, 3, 3), 4, 100_000, 60, 4
@@ -177,9 +179,7 @@ def load(crowd: Crowd, options, machines: Machines, cluster: Cluster, taps) -> b
         )
         threading.Timer(options.seconds / 3, victim.kill).start()
         cores = psutil.Process(victim.process.pid).cpu_affinity()
-        threading.Timer(
-            options.seconds / 3 + 20, lambda: (os.sched_setaffinity(0, cores), victim.start())
-        ).start()
+        threading.Timer(options.seconds / 3 + 20, start_on, (victim, cores)).start()
     began, before = crowd.start(), core_seconds(machines, crowd, leader.pid)
     answers = crowd.answers()
     spent = core_seconds(machines, crowd, leader.pid) - before
@@ -189,6 +189,7 @@ def load(crowd: Crowd, options, machines: Machines, cluster: Cluster, taps) -> b
     figures = {"clients": options.clients, "killed": options.kill, "checked": len(done), "wrong": wrong}
     figures |= {"jobs_a_minute": round(60 * len(ends) / options.seconds), **spread(done)}
     figures["longest_pause_s"] = round(max(np.diff(ends), default=options.seconds), 1)
+    figures["ended_each_10_s"] = np.bincount(np.array(ends, int) // 10).tolist()
     if not options.kill:
         figures["core_ms_a_job"] = {kind: round(1000 * own / len(done)) for kind, own in spent.items()}
     figures["stalls"] = sorted({reason[:40] for each in done for reason in each.stalls})
@@ -204,22 +205,36 @@ def idle_share(cluster: Cluster) -> dict[str, float]:
     return {"idle_leader_%": process.cpu_percent(), "its_mb": process.memory_info().rss >> 20}
 
 
-def write_history(cluster: Cluster, jobs: int, *, kept: bool) -> None:
-    """As from 2,000 jobs an hour. They have no files."""
+def write_history(cluster: Cluster, machines: Machines, jobs: int, *, kept: bool) -> None:
+    """What 2,000 jobs an hour leave in the ledger, written while the nodes are down. They have no files."""
     record = cluster.job(cluster.jobs()[-1].job)._record()
     record = replace(record, manifests=(), searches={}, layout=None, lists=None, state="cancelled")
-    registry, ids = cluster._control.ledger_registry, []
-    for first in range(0, jobs, 32):
-        batch = [
-            time.strftime("%Y%m%d-%H%M%S", time.gmtime(1.8 * n)) + f"-{random.getrandbits(24):06x}"
-            for n in range(first, min(jobs, first + 32))
-        ]
-        cluster._run(registry.create_jobs([replace(record, id=each) for each in batch]))
-        ids += batch
-    if not kept:
-        began = time.monotonic()
-        cluster.delete(*ids)
-        print(json.dumps({"deleted": jobs, "seconds": round(time.monotonic() - began, 1)}), flush=True)
+    ids = [
+        time.strftime("%Y%m%d-%H%M%S", time.gmtime(1.8 * n)) + f"-{random.getrandbits(24):06x}"
+        for n in range(jobs)
+    ]
+    pages = ((hour, "\n".join(["", *own, ""])) for hour, own in itertools.groupby(ids, _page_of))
+    values = list(((f"jobs/{job}", replace(record, id=job)) for job in ids) if kept else pages)
+    cores = {each: psutil.Process(each.process.pid).cpu_affinity() for each in machines if each.nodes}
+    for machine in cores:
+        machine.kill()
+    for first in range(0, len(values), 32):
+        batch = {key: encode(value) for key, value in values[first : first + 32]}
+        cluster._run(cluster._control.ledger_registry._ledger.commit(dict.fromkeys(batch, 0), batch))
+    began = time.monotonic()
+    for machine, own in cores.items():
+        start_on(machine, own)
+    QUESTIONS[0].submit(cluster, "first").wait(stall_timeout=600)
+    print(
+        json.dumps({"history": jobs, "kept": kept, "start_to_answer_s": round(time.monotonic() - began, 1)})
+    )
+
+
+def start_on(machine: Machine, cores: list[int]) -> None:
+    own = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    machine.start()
+    os.sched_setaffinity(0, own)
 
 
 def divided(cores: list[int], machines: int) -> tuple[list[list[int]], list[int], list[int]]:
@@ -243,9 +258,7 @@ def measure(options) -> bool:
     taps = generate(data)
     try:
         for machine, cores in zip(machines, [ledger_cores] * 3 + node_cores, strict=True):
-            os.sched_setaffinity(0, cores)
-            machine.start()
-        os.sched_setaffinity(0, client_cores)
+            start_on(machine, cores)
         machines.wait_ready()
         with Cluster(machines.path) as cluster:
             eventually(lambda: sum(node.condition == "up" for node in cluster.nodes()) == options.machines)
@@ -257,8 +270,7 @@ def measure(options) -> bool:
                 return not any(each.error for each in answers)
             is_sound = load(crowds[0], options, machines, cluster, taps)
             if options.step == "history":
-                print(json.dumps(idle_share(cluster)), flush=True)
-                write_history(cluster, options.jobs, kept=options.kept)
+                write_history(cluster, machines, options.jobs, kept=options.kept)
                 print(json.dumps(idle_share(cluster)), flush=True)
                 is_sound &= load(crowds[1], options, machines, cluster, taps)
             return is_sound

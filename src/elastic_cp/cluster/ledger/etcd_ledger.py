@@ -12,6 +12,8 @@ from elastic_cp.protocol.core.ports import PRESENT, REMOVABLE, Entry, Ledger, Le
 PAGE_KEYS = 1024
 PAGE_VALUES = 16
 """Every member builds each page in its memory, many times over, and a value may take megabytes."""
+PAGE_BYTES, SMALL_VALUES_A_PLACE = 1 << 20, 32
+"""A page gets a further place for so many values that were all small, so a long history takes few pages."""
 PROBE_S = 6.0
 
 
@@ -83,7 +85,7 @@ class EtcdLedger:
 
     async def _pages(self, prefix: str, limit: int, options: dict[str, Any]) -> dict[str, Entry]:
         start, end = _stored(prefix), _end_of(prefix)
-        found: dict[str, Entry] = {}
+        found, largest, least = dict[str, Entry](), 1, limit
         while True:
             try:
                 page = await self._agreement.read({"key": start, "range_end": end, "limit": limit, **options})
@@ -96,6 +98,9 @@ class EtcdLedger:
             if not page.has_more:
                 return found
             start = max(page.entries) + b"\0"
+            largest = max(largest, *(len(own.value) for own in page.entries.values()))
+            grown = min(len(found) // SMALL_VALUES_A_PLACE, PAGE_BYTES // largest, PAGE_KEYS)
+            limit = max(grown, min(limit, least))
 
 
 async def serves(ledger: Ledger) -> bool:
