@@ -27,8 +27,8 @@ def test_lost_sums_are_made_again(grid):
 
 
 def test_a_block_whose_sums_count_twice(plant):
-    @plant(sums, "total_of")
-    def twice(total_of, packed, blocks):
-        return total_of([*packed, packed[0]], blocks)
+    @plant(sums, "total")
+    def twice(total, parts, blocks):
+        return total([*(parts := list(parts)), parts[-1]], blocks)
 
     assert_caught("the sums by label do not count each row once")

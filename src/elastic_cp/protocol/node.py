@@ -35,7 +35,7 @@ from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.listing import messages as listing
 from elastic_cp.protocol.listing.lister import Lister
 from elastic_cp.protocol.listing.manifests import CheckClaims
-from elastic_cp.protocol.load import cell_counts, notes
+from elastic_cp.protocol.load import cell_counts, notes, sums
 from elastic_cp.protocol.load import messages as load
 from elastic_cp.protocol.load.block_store import Keeping
 from elastic_cp.protocol.load.drafts import Drafts
@@ -103,7 +103,7 @@ class Roles:
         ) -> Shuffler:
             return of_keys if request.of_keys else shuffler
 
-        labeller = Labeller(session, shuffler, drafts)
+        labeller, summing = Labeller(session, shuffler, drafts), sums.Summing(session, shuffler)
         serving, working, keeping = Serving(session), Working(session), Keeping(session)
         searching, rewriting = Searching(session, searches), Rewriting(session, parts, drafts)
         self._repeatable: dict[type, Handler] = {
@@ -123,6 +123,7 @@ class Roles:
             load.ReadStamps: lambda request: notes.read_stamps(reader, request.paths),
             load.FindRewritten: lambda _: notes.find_rewritten(reader, drafts.notes, drafts.of_keys.notes),
             load.Offers: labeller.take_offers,
+            sums.GetSums: summing.get,
             load.GetDictionaries: labeller.get_dictionaries,
             GetShareDone: functools.partial(share_done, session),
             reassigning.PutOffCopies: functools.partial(range_transfer.put_off_copies, session),
@@ -153,6 +154,7 @@ class Roles:
             load.Resend: (lambda each: shuffler_for(each).resend(each), ("of_keys", "split", "blocks")),
             load.CountLabels: (shuffler.count_labels, ()),
             load.SaveDictionaries: (labeller.save_dictionaries, ()),
+            sums.SaveSums: (summing.save, ()),
             load.Build: (labeller.build, ()),
             load.Rebuild: (labeller.rebuild, ()),
             load.EndLoading: (labeller.end_loading, ("keeps_chunks",)),
@@ -169,7 +171,7 @@ class Roles:
             ),
             PassOn: (functools.partial(pass_on, session), ("checksum",)),
             cell_counts.OpenCells: (functools.partial(cell_counts.open_cells, session, drafts), ("block",)),
-            OpenWindow: (functools.partial(open_window, session, parts, drafts), ("block",)),
+            OpenWindow: (lambda each: shuffler.fill(open_window(session, parts, drafts, each)), ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
             changes.Rewrite: (rewriting.rewrite, ("block",)),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),

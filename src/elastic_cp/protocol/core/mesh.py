@@ -40,6 +40,9 @@ class Mesh(msgspec.Struct, frozen=True, dict=True):
     def _indices(self) -> dict[str | None, int]:
         return dict(zip(self.places, range(len(self.places)), strict=True))
 
+    def __contains__(self, node: str) -> bool:
+        return node in self._indices
+
     def at(self, row: int, column: int) -> str | None:
         index = row * self.width + column
         return self.places[index] if index < len(self.places) else None

@@ -54,6 +54,18 @@ async def first(*work: Awaitable[T]) -> T:
             abandon(task)
 
 
+async def earliest(work: Iterable[Awaitable[T]], count: int) -> list[T]:
+    """The first `count` results, or all if there are fewer. The rest are cancelled."""
+    tasks, ended = [asyncio.ensure_future(item) for item in work], asyncio.Queue[asyncio.Future[T]]()
+    for task in tasks:
+        task.add_done_callback(ended.put_nowait)
+    try:
+        return [(await ended.get()).result() for _ in tasks[:count]]
+    finally:
+        for task in tasks:
+            abandon(task)
+
+
 async def first_found(work: Iterable[Awaitable[T | None]]) -> T | None:
     """The earliest result that is not None. The rest are cancelled."""
     tasks = [asyncio.ensure_future(item) for item in work]

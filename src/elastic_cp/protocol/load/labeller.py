@@ -1,8 +1,7 @@
-"""A node's part in loading once the shuffle has ended: agreeing on the labels, and finishing its blocks.
+"""A node's part in loading once its blocks have their rows: agreeing on the labels, and finishing its blocks.
 
 Blocks offer their labels to the shards' owners. An owner merges a shard's offers when it has them all, and
-hands the dictionary out while it is still saving it. Both ways lead through the mesh. A block's sums by day
-go along with one of its offers, as `sums.py` explains.
+hands the dictionary out while it is still saving it. Both ways lead through the mesh.
 """
 
 import asyncio
@@ -18,11 +17,10 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
-from elastic_cp.protocol.load import sums
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
@@ -65,7 +63,6 @@ class Labeller:
             blocks, received = request.sharding.blocks_of(shard), self._offers[shard]
             await self._changed.until(lambda: len(received) == len(blocks))
             offers = [received[block].offer for block in blocks]
-            packed = [own for block in blocks if (own := received[block].sums) is not None]
 
             def merge() -> tuple[Dictionary, dict[int, bool], dict[int, bytes]]:
                 merged = merge_offers(plan.form.schema, plan.form.grid, request.sharding, shard, offers)
@@ -81,12 +78,9 @@ class Labeller:
             self._dictionaries[shard] = dictionary
             self._changed.notify()
             del self._offers[shard]
-            stored, summed = await both(
-                session.save(f"{request.folder}/{shard}", dictionary),
-                sums.save(session, request, shard, packed),
-            )
+            stored = await session.save(f"{request.folder}/{shard}", dictionary)
             rows = {mode: len(labels) for mode, labels in dictionary.labels.items()}
-            return m.SavedDictionary(stored, rows, integers, common, summed)
+            return m.SavedDictionary(stored, rows, integers, common)
 
         return dict(zip(request.shards, await every(map(save, request.shards)), strict=True))
 
@@ -113,10 +107,9 @@ class Labeller:
 
         def offers_of(block: int, draft: Draft) -> list[m.Offered]:
             with draft.whole() as builder:
-                offers, summed = builder.offers(sharding), builder.sums()
-            packed = {sums.shard_of(sharding, block): stored_format.pack(summed)} if summed else {}
-            return [m.Offered(owners[s], s, block, offer, packed.get(s)) for s, offer in offers.items()]
+                return [m.Offered(owners[s], s, block, own) for s, own in builder.offers(sharding).items()]
 
+        await self._shuffler.whole_drafts()
         with span("offer"):
             for block, draft in list(self._drafts.by_block.items()):
                 await self._post.send(

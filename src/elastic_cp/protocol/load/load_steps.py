@@ -4,7 +4,8 @@ import functools
 import itertools
 import math
 import operator
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -14,7 +15,8 @@ from elastic_cp.model.search.samples import are_alike
 from elastic_cp.protocol.core import bounds, placement, stored_format
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
-from elastic_cp.protocol.core.tasks import both
+from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import beside, both, earliest
 from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers
@@ -47,27 +49,18 @@ from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Schema, Seen
 
+COUNTS_ASKED, COUNTS_AWAITED = 16, 4
+
 
 async def load(view: View, inputs: Inputs) -> None:
     """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger."""
     writer, spec = view.writer, view.spec
-    grid = await _fill_blocks(view, _as_loaded(view, inputs))
-
-    writer.enter("labels")
-    unchanged = row_checks.require_one_state(view, inputs, grid)
-    sharding, _ = await both(_plan_shards(view, grid, shuffle_steps.rows_of(inputs)), unchanged)
-
-    writer.enter("build")
-    blocks, shards = by_node(view.blocks), by_node(view.owners)
-    path = stored_format.folder_path(view.epoch, stored_format.LAST_STEP, "dictionaries")
-    building = view.each(blocks, lambda node: m.Build(view.epoch, sharding, view.owners_of(blocks[node])))
-    saving = view.each(
-        shards, lambda node: m.SaveDictionaries(view.epoch, sharding, tuple(shards[node]), path)
-    )
-    built_by_node, saved_by_node = await both(building, saving)
-    built = sorted(itertools.chain(*built_by_node.values()), key=lambda each: each.block)
-    saved = {shard: each for reply in saved_by_node.values() for shard, each in reply.items()}
-    dictionaries = view.folder(path, [{shard: each.stored for shard, each in saved.items()}])
+    grid, opening = await _fill_blocks(view, _as_loaded(view, inputs))
+    with beside(_build(view, grid, shuffle_steps.rows_of(inputs))) as building:
+        await (opening() if opening else row_checks.require_one_state(view, inputs, grid))
+        writer.enter("build")
+        sharding, (built, saved, with_sums) = await building
+    dictionaries = Folder(with_sums.path, with_sums.files[: sharding.count])
     layer_sizes = _layer_sizes(sharding, saved)
     problem = Problem(
         settings=spec.settings,
@@ -109,9 +102,11 @@ async def load(view: View, inputs: Inputs) -> None:
     problem = replace(problem, is_masked=masked.mask is not None)
     memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
-    measured = await view.each(blocks, lambda _: m.MeasureBaseline(view.epoch, problem, masked.unobserved))
-    senders = view.owners if writer.deferral.lasts else ()  # Or the third copies would cost a write.
-    dictionaries = await durability.secured(view, sums.folder_with_sums(view, path, saved), senders)
+    measure = m.MeasureBaseline(view.epoch, problem, masked.unobserved)
+    senders = (*view.owners, *view.blocks) if writer.deferral.lasts else ()  # Or third copies cost a write.
+    measured, dictionaries = await both(
+        view.each(view.blocks, lambda _: measure), durability.secured(view, with_sums, senders)
+    )
     terms = list(itertools.chain(*measured.values()))
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     layout = Layout(
@@ -150,6 +145,40 @@ async def load(view: View, inputs: Inputs) -> None:
         return noting(writer.noted(record, text))
 
     await writer.write_soon(commit)
+
+
+class Made(NamedTuple):
+    built: list[m.BuiltBlock]
+    saved: dict[int, m.SavedDictionary]
+    folder: Folder
+    """The dictionaries, and then the sums."""
+
+
+async def make_labels(view: View, sharding: Sharding, earlier: Folder | None = None) -> Made:
+    """Of the placed blocks and shards. With the `earlier` dictionaries, the blocks stay drafts."""
+    epoch, blocks, shards = view.epoch, by_node(view.blocks), by_node(view.owners)
+    path = stored_format.folder_path(epoch, stored_format.LAST_STEP, "dictionaries")
+
+    def build(node: Member) -> m.Build:
+        return m.Build(epoch, sharding, view.owners_of(blocks[node]), only_offers=earlier is not None)
+
+    def save(node: Member) -> m.SaveDictionaries:
+        expected = {shard: earlier.files[shard].checksum for shard in shards[node]} if earlier else None
+        return m.SaveDictionaries(epoch, sharding, tuple(shards[node]), path, expected)
+
+    (built, replies), summed = await both(
+        both(view.each(blocks, build), view.each(shards, save)), sums.save(view, path, sharding.count)
+    )
+    saved = {shard: each for reply in replies.values() for shard, each in reply.items()}
+    files = {shard: each.stored for shard, each in saved.items()}, dict(enumerate(summed, sharding.count))
+    in_order = sorted(itertools.chain(*built.values()), key=lambda each: each.block)
+    return Made(in_order, saved, view.folder(path, files))
+
+
+async def _build(view: View, grid: Grid, rows: int) -> tuple[Sharding, Made]:
+    """It begins while blocks are still opened or sorted. So the last leaves only its own part to do."""
+    sharding = await _plan_shards(view, grid, rows)
+    return sharding, await make_labels(view, sharding)
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:
@@ -212,7 +241,8 @@ def _as_loaded(view: View, inputs: Inputs) -> Inputs:
     return replace(inputs, schema=replace(inputs.schema, keeps_zeros=view.spec.settings.only_given))
 
 
-async def _fill_blocks(view: View, inputs: Inputs) -> Grid:
+async def _fill_blocks(view: View, inputs: Inputs) -> tuple[Grid, Callable[[], Awaitable[object]] | None]:
+    """A dataset's ranges are filled only by the function that it returns."""
     writer = view.writer
     if (long_mode := open_steps.long_mode_of(inputs, view.spec)) is not None:
         writer.enter("shuffle")
@@ -222,13 +252,12 @@ async def _fill_blocks(view: View, inputs: Inputs) -> Grid:
         )
         ranges = grid_choice.place_finer(view, inputs, ranges, None)
         grid_choice.check_least_room(view, inputs, ranges)
-        await open_steps.open_blocks(view, inputs, ranges, range(ranges.blocks))
-        return ranges
+        return ranges, await open_steps.prepared(view, inputs, ranges, range(ranges.blocks))
 
     writer.enter("survey")
     await check_readers(view, inputs.sources)
     if counted := await cell_steps.fill_blocks(view, inputs):
-        return counted
+        return counted, None
     vocabularies: dict[int, Labels] = {}
     grid = grid_choice.resume(view, inputs)
     if grid is None or grid_choice.finer(view, inputs, grid):
@@ -240,12 +269,17 @@ async def _fill_blocks(view: View, inputs: Inputs) -> Grid:
         vocabularies = grid_choice.vocabularies(view, grid, survey)
     writer.enter("shuffle")
     await shuffle_steps.shuffle(view, inputs, grid, range(grid.blocks), vocabularies=vocabularies)
-    return grid
+    writer.enter("labels")
+    return grid, None
 
 
 async def _plan_shards(view: View, grid: Grid, rows: int) -> Sharding:
-    counts = await view.each(view.blocks, lambda _: m.CountLabels(view.epoch))
-    layer_rows = tuple(map(max, zip(*counts.values(), strict=True)))
+    """Blocks that are cut by hashes have about as many labels each, so the first few stand for all."""
+    nodes = list(dict.fromkeys(view.blocks))
+    asked = nodes if grid.bounds else nodes[:: math.ceil(len(nodes) / COUNTS_ASKED)]
+    counting = (view.call(node, m.CountLabels(view.epoch)) for node in asked)
+    counts = await earliest(counting, len(asked) if grid.bounds else COUNTS_AWAITED)
+    layer_rows = tuple(map(max, zip(*counts, strict=True)))
     rank = view.spec.settings.rank
     shared_bytes = (
         4 * rank * sum(rows for rows, parts in zip(layer_rows, grid.counts, strict=True) if parts == 1)

@@ -171,7 +171,7 @@ class FindRewritten(Request[str | None], frozen=True):
 
 
 class CountLabels(Request[tuple[int, ...]], frozen=True):
-    """The most labels that any of the node's blocks has, by mode. Sorts those that are not yet sorted."""
+    """The most labels that any of the node's blocks has, by mode. Waits until they are whole and sorted."""
 
     epoch: Epoch
 
@@ -183,8 +183,6 @@ class SavedDictionary(msgspec.Struct, frozen=True):
     """By mode: whether every label is a plain integer."""
     common: dict[int, bytes] = {}
     """As `common_labels` gives them."""
-    sums: Stored | None = None
-    """Where the shard's owner has added up some blocks' sums."""
 
 
 class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
@@ -210,7 +208,7 @@ class BuiltBlock(msgspec.Struct, frozen=True):
 
 
 class Build(Request[list[BuiltBlock]], frozen=True):
-    """Has a node offer its blocks' labels, and number them by the dictionaries that come of it."""
+    """Has a node offer its blocks' labels once they are whole, and number them by the dictionaries."""
 
     epoch: Epoch
     sharding: Sharding
@@ -318,8 +316,6 @@ class Offered(msgspec.Struct, frozen=True, array_like=True):
     shard: int
     block: int
     offer: Offer
-    sums: np.ndarray | None = None
-    """The block's, packed. They go to one of its shards."""
 
 
 class Offers(Request[None], frozen=True):

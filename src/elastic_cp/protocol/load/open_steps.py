@@ -5,7 +5,7 @@ A fit that cuts the tensor in another way has the rows shuffled from the tiles, 
 
 import itertools
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Member
@@ -43,12 +43,15 @@ def long_mode_of(inputs: Inputs, spec: Spec) -> int | None:
 
 
 async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[int]) -> None:
-    """Those of the placed blocks that their nodes do not have from an earlier epoch."""
-    spec, holding, placed = (
-        view.spec,
-        inputs.sources[0].holding,
-        {block: view.blocks[block] for block in blocks},
-    )
+    await (await prepared(view, inputs, grid, blocks))()
+
+
+async def prepared(
+    view: View, inputs: Inputs, grid: Grid, blocks: Iterable[int]
+) -> Callable[[], Awaitable[object]]:
+    """Readies the nodes. The function opens the placed blocks that they do not have from an earlier epoch."""
+    spec, holding = view.spec, inputs.sources[0].holding
+    placed = {block: view.blocks[block] for block in blocks}
     assert holding is not None
     form = with_sums(RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, 0), spec)
     question = Question(holding, inputs.schema, spec.options, spec.settings.loss)
@@ -59,23 +62,22 @@ async def open_blocks(view: View, inputs: Inputs, grid: Grid, blocks: Iterable[i
         if not (node in drafted[block] and drafted[block][node].are_complete())
     ]
     due = by_node(view.blocks, lacking)
-    asked, files = await both(hand_out(view, due, question), _files_by_block(view, inputs, lacking))
-    requests = {
-        block: OpenWindow(view.epoch, block, form, asked, own, rows, more)
-        for block, (own, more) in files.items()
-    }
-
-    async def open_on(node: Member, own: list[int]) -> None:
-        for block in own:
-            await view.call(node, requests[block])
-
-    view.go_on("loading")
     places = stored_format.pack(({block: node.address for block, node in placed.items()}, view.mesh, []))
     prepare = Prepare(
         view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0, squeeze=False
     )
-    await view.each(view.members, lambda _: prepare)
-    await progress.showing(view, due, every(open_on(node, own) for node, own in due.items()))
+    _, (asked, files) = await both(
+        view.each(view.members, lambda _: prepare),
+        both(hand_out(view, due, question), _files_by_block(view, inputs, lacking)),
+    )
+    view.go_on("loading")
+
+    async def open_on(node: Member, own: list[int]) -> None:
+        for block in own:
+            some, more = files[block]
+            await view.call(node, OpenWindow(view.epoch, block, form, asked, some, rows, more))
+
+    return lambda: progress.showing(view, due, every(open_on(node, own) for node, own in due.items()))
 
 
 async def _files_by_block(

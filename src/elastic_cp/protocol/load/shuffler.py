@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Iterator, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -56,7 +56,7 @@ class Shuffler:
         self._reader = reader
         self._drafts = drafts
         self._prepared: tuple[m.Prepare, Courier] | None = None
-        self._has_plan = session.scope.signal()
+        self._has_plan, self._filled = session.scope.signal(), session.scope.signal()
         self._lender = Lender()
         self._unsent: dict[asyncio.Task[None], int] = {}
         """The bytes of the bundles that were answered while they were on their way."""
@@ -203,9 +203,25 @@ class Shuffler:
         return self._prepared[1].count_undelivered(request.name) if self._prepared else None
 
     async def count_labels(self, _: m.CountLabels) -> tuple[int, ...]:
-        self._lender.let_go()
-        extents = [await self._sort(draft) for draft in list(self._drafts.by_block.values())]
+        extents = [await self._sort(draft) for draft in await self.whole_drafts()]
         return tuple(map(max, zip(*(extent.layers for extent in extents), strict=True)))
+
+    async def whole_drafts(self) -> list[Draft]:
+        """Waits until they have their rows, and are sorted."""
+        await self._filled.until(
+            lambda: all(d.receipts.are_complete() for d in self._drafts.by_block.values())
+        )
+        self._lender.let_go()
+        for draft in (drafts := list(self._drafts.by_block.values())):
+            await self._sort(draft)
+        if not drafts:
+            raise Refused("stale", "loading has ended")
+        return drafts
+
+    async def fill(self, opening: Awaitable[None]) -> None:
+        """For work that gives a draft all its rows without a shuffle."""
+        await opening
+        self._filled.notify()
 
     async def get_superseded(self, request: m.GetSuperseded) -> Superseded:
         settled = [

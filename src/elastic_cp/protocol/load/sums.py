@@ -1,26 +1,48 @@
 """The way of the blocks' sums by day and label into a job's stored files.
 
-Each block sends its sums with its offer to one shard. That shard's owner adds them up in the order of the
-blocks, and saves one file. These files follow the dictionaries in their folder, so they are committed,
-copied, repaired, made again and deleted with them. An export adds them up.
+The nodes of each row of the mesh add theirs up along a small tree, whose root saves one file. These files
+follow the dictionaries in their folder, so they are committed, copied, repaired, made again and deleted with
+them. An export adds them up.
 """
 
+import asyncio
+import functools
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterable
 
 import msgspec
+import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core import stored_format, tree
+from elastic_cp.protocol.core.ports import Epoch, Member, Request
 from elastic_cp.protocol.core.records import PUBLIC_NOTE, Layout, Spec
-from elastic_cp.protocol.core.stored import Folder, Stored
+from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.session import Session
-from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.load import messages as m
-from elastic_cp.tensor.layout.grid import Sharding
+from elastic_cp.protocol.epochs.view import View, by_node
+from elastic_cp.protocol.load.shuffler import Shuffler
+from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.sums.tables import Sums, total
 from elastic_cp.tensor.sums.tally import summed_modes
+
+FAN_IN = 5
+"""A block's sums can take a megabyte, and 50 ms of a slow machine's core."""
+
+
+class GetSums(Request[np.ndarray | None], frozen=True):
+    """Waits for the node's blocks. Answered with their sums and those of the nodes `below`, packed."""
+
+    epoch: Epoch
+    below: tuple[str, ...]
+
+
+class SaveSums(Request[Stored | None], frozen=True):
+    epoch: Epoch
+    below: tuple[str, ...]
+    name: str
 
 
 def with_sums(form: RowFormat, spec: Spec) -> RowFormat:
@@ -32,36 +54,63 @@ def with_sums(form: RowFormat, spec: Spec) -> RowFormat:
     return msgspec.structs.replace(form, summed=summed, has_outages=spec.options.unknown is not None)
 
 
-def shard_of(sharding: Sharding, block: int) -> int:
-    """About as many shards take sums as each of them takes blocks, which keeps both steps of adding short."""
-    shards = sharding.layer_shards(block, sharding.counts.index(min(sharding.counts)))
-    return shards[block % min(len(shards), math.isqrt(math.prod(sharding.counts)))]
+async def save(view: View, folder: str, first: int) -> list[Stored]:
+    """The coordinator's side. The files are numbered from `first` on."""
+    nodes, rows = dict.fromkeys(view.blocks), defaultdict[int, list[Member]](list)
+    for node in nodes:
+        rows[view.mesh.place(node.address).row if len(nodes) > tree.WIDEST else 0].append(node)
+    busy = {node for node, shards in by_node(view.owners).items() if len(shards) > 1}
+    calls = []
+    for number, row in enumerate(rows.values(), first):
+        root, *below = sorted(reversed(row), key=lambda node: node in busy or node.address not in view.mesh)
+        calls.append((root, SaveSums(view.epoch, tuple(own.address for own in below), f"{folder}/{number}")))
+    return list(filter(None, await view.calls(calls)))
 
 
-async def save(
-    session: Session, request: m.SaveDictionaries, shard: int, packed: Sequence[Array]
-) -> Stored | None:
-    """On the shard's owner."""
-    if not packed:
-        return None
-    sharding, blocks = request.sharding, math.prod(request.sharding.counts)
+class Summing:
+    """A node's side."""
 
-    def added() -> tuple[int, Sums]:
-        earlier = {own for block in range(blocks) if (own := shard_of(sharding, block)) < shard}
-        return sharding.count + len(earlier), total_of(packed, blocks).narrowed()
+    def __init__(self, session: Session, shuffler: Shuffler) -> None:
+        self._session, self._shuffler = session, shuffler
 
-    index, sums = await session.threads.compute(added)
-    return await session.save(f"{request.folder}/{index}", sums)
+    async def save(self, request: SaveSums) -> Stored | None:
+        if (packed := await self.get(GetSums(request.epoch, request.below))) is None:
+            return None
+        store, opened = self._session.store, self._session.opened
+        return await store.save_bytes(
+            request.name, packed, opened.replica_holders, opened.copies, self._session.scope
+        )
+
+    async def get(self, request: GetSums) -> Array | None:
+        """The earliest are added first, so a late node leaves only its own to add."""
+        session, below, compute = self._session, request.below, self._session.threads.compute
+        whole, turn, size = list[Sums](), asyncio.Lock(), math.ceil(len(below) / FAN_IN) or 1
+
+        def add(part: Draft | Array) -> None:
+            if isinstance(part, Draft):
+                with part.whole() as builder:
+                    parts = [*whole, *filter(None, [builder.sums()])]
+            else:
+                parts = [*whole, stored_format.unpack(part, Sums)]
+            whole[:] = [total(parts, self._shuffler.plan.form.grid.blocks)] if parts else []
+
+        async def add_own() -> None:
+            for draft in await self._shuffler.whole_drafts():
+                async with turn:
+                    await compute(functools.partial(add, draft))
+
+        async def add_from(at: int) -> None:
+            packed = await session.peers.insist(below[at], GetSums(request.epoch, below[at + 1 : at + size]))
+            if packed is not None:
+                async with turn:
+                    await compute(lambda: add(packed))
+
+        await every([add_own(), *map(add_from, range(0, len(below), size))])
+        return await compute(lambda: stored_format.pack(whole[0].narrowed())) if whole else None
 
 
 def total_of(packed: Iterable[Array], blocks: int) -> Sums:
     return total((stored_format.unpack(each, Sums) for each in packed), blocks)
-
-
-def folder_with_sums(view: View, path: str, saved: Mapping[int, m.SavedDictionary]) -> Folder:
-    shards = [saved[shard] for shard in sorted(saved)]
-    files = [each.stored for each in shards] + [each.sums for each in shards if each.sums]
-    return view.folder(path, [dict(enumerate(files))])
 
 
 def files_of(layout: Layout) -> range:

@@ -7,15 +7,13 @@ keep their meaning. Nothing else is taken. The holders may only be late, so then
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core import stored_format
-from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
-from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs import durability
-from elastic_cp.protocol.epochs.view import Recover, Stall, View, by_node
+from elastic_cp.protocol.epochs.view import Recover, Stall, View
 from elastic_cp.protocol.listing.readers import check_readers, note_blind, readers
-from elastic_cp.protocol.load import copies, load_steps, room, sums
+from elastic_cp.protocol.load import copies, load_steps, room
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.train.epoch_start import lost_labels, lost_version
 from elastic_cp.protocol.train.live_center import may_be_kept
@@ -60,16 +58,5 @@ async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
         # The workers' rows go with their blocks.
         await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))
     await load_steps.fill_again(view, inputs, layout.grid, range(layout.grid.blocks))
-    epoch, sharding, blocks, shards = view.epoch, layout.sharding, by_node(view.blocks), by_node(view.owners)
-    path = stored_format.folder_path(epoch, stored_format.LAST_STEP, "dictionaries")
-
-    def build(node: Member) -> m.Build:
-        return m.Build(epoch, sharding, view.owners_of(blocks[node]), only_offers=True)
-
-    def save(node: Member) -> m.SaveDictionaries:
-        expected = {shard: layout.dictionaries.files[shard].checksum for shard in shards[node]}
-        return m.SaveDictionaries(epoch, sharding, tuple(shards[node]), path, expected=expected)
-
-    _, saved = await both(view.each(blocks, build), view.each(shards, save))
-    made = sums.folder_with_sums(view, path, {shard: own[shard] for own in saved.values() for shard in own})
-    return await durability.secured(view, made)
+    made = await load_steps.make_labels(view, layout.sharding, layout.dictionaries)
+    return await durability.secured(view, made.folder)
