@@ -38,15 +38,25 @@ def spread(members: Sequence[Member]) -> list[Member]:
     return [member for slot in itertools.zip_longest(*by_machine(members)) for member in slot if member]
 
 
-def unburdened(workers: Sequence[Member], leader: Member) -> list[Member]:
+def spare_count(workers: Sequence[Member]) -> int:
+    """On one host no core is a node's own, so none is spared."""
+    return 0 if share_a_host(workers) else len(workers) // NODES_A_SPARE
+
+
+def ledger_nodes(workers: Sequence[Member]) -> list[Member]:
+    """One of each ledger host, whatever the order of `workers`."""
+    on_hosts = sorted((node for node in workers if node.on_ledger_host), key=lambda node: node.id)
+    return list({node.host: node for node in on_hosts}.values())
+
+
+def unburdened(workers: Sequence[Member], leader: Member | None) -> list[Member]:
     """The workers without the leader and a node of each ledger host, as far as there are spares.
 
-    Those have about half a core left, and every step would wait for them. On one host no core is their own.
+    Those have about half a core left, and every step would wait for them.
     """
-    spares = 0 if share_a_host(workers) else len(workers) // NODES_A_SPARE
-    by_host = {node.host: node for node in workers if node.on_ledger_host}
-    serving = [node for node in dict.fromkeys((leader, *by_host.values())) if node in workers]
-    return [node for node in workers if node not in serving[:spares]]
+    serving = [node for node in dict.fromkeys((leader, *ledger_nodes(workers))) if node in workers]
+    spared = set(serving[: spare_count(workers)])
+    return [node for node in workers if node not in spared]
 
 
 def copysets(members: Iterable[Member]) -> list[list[str]]:

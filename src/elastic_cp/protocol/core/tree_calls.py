@@ -135,7 +135,7 @@ class Downward:
     """The leader's way to call the nodes of one tree."""
 
     def __init__(self, forwarder: Forwarder, tree: Tree) -> None:
-        self.tree = tree
+        self.tree, self.leader = tree, forwarder.me
         self._forwarder, self._peers = forwarder, forwarder.peers
         self._speakers = set(tree.parents.values()) - {forwarder.me.address}
         self._path = functools.cache(functools.partial(tree.path, forwarder.me.address))

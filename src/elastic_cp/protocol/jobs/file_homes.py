@@ -12,11 +12,13 @@ from elastic_cp.protocol.storage.inventory import FILES_AT_A_TIME, targets
 NODES_AT_A_TIME = 500
 
 
-async def homes_by_file(record: DatasetRecord, known: Sequence[Member]) -> dict[str, tuple[Member, ...]]:
+async def homes_by_file(
+    record: DatasetRecord, known: Sequence[Member], leader: Member
+) -> dict[str, tuple[Member, ...]]:
     """For the files of the current version."""
     replica_holders, topology, by_range = placement.replica_holders(known), Topology(known), []
     copies = placement.copy_count(known)
-    for number, worker in enumerate(homes.in_order(known, known), 1):
+    for number, worker in enumerate(homes.in_order(known, known, leader), 1):
         nodes: list[Member] = []
         for node in targets(nodes, [worker, *replica_holders[worker.id]], copies, topology):
             nodes.append(node)

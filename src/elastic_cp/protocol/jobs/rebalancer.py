@@ -54,11 +54,11 @@ class Move(NamedTuple):
 
 
 async def plan(
-    record: DatasetRecord, found: Inventory, usable: Sequence[Member], known: Sequence[Member]
+    record: DatasetRecord, found: Inventory, usable: Sequence[Member], known: Sequence[Member], leader: Member
 ) -> list[Move]:
     """A file stays as it is while one of its homes cannot be used."""
     topology, copies, can_be_used = Topology(usable), placement.copy_count(known), set(usable)
-    homes, moves = await homes_by_file(record, known), []
+    homes, moves = await homes_by_file(record, known, leader), []
 
     @functools.cache
     def are_ready(nodes: tuple[Member, ...]) -> bool:
@@ -86,7 +86,7 @@ class Balancing:
     async def note_count(self, record: DatasetRecord, found: Inventory) -> None:
         members = self._members
         occasion = record.version, members.generation
-        moves = await plan(record, found, members.usable(), members.known())
+        moves = await plan(record, found, members.usable(), members.known(), self._upkeep.down().leader)
         if not self._moves(record.name):
             self._due_at[record.name] = now() + CALM_S
         self._plans[record.name] = occasion, moves

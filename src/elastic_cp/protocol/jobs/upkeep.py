@@ -483,7 +483,8 @@ class Upkeep:
             # A copy cannot be called back, and would hold up the last copies that the next loss leaves.
             stages = [(inventory.InTurn(down, at_once=1), urgent)]
         elif wanting and isinstance(record, DatasetRecord):
-            urgent, homes = inventory.too_few(wanting, found, usable), await homes_by_file(record, known)
+            urgent = inventory.too_few(wanting, found, usable)
+            homes = await homes_by_file(record, known, self._cluster.host.me)
             close = {name: file for name, file in wanting.items() if name not in urgent}
             stages = [(quick, urgent), (inventory.InTurn(down, self.rest_after, at_once=1), close)]
         for caller, own in stages:

@@ -220,12 +220,12 @@ def place_ranges(
     """For a dataset with these files."""
     workers = block_placement.workers_to_cut_for(view) or view.workers
     spec, takers = view.spec, placement.unburdened(workers, view.cluster.host.me)
-    count = _block_count(view, len(takers), rows)
+    most = min(len(takers), len(ranges.all_homes(view)))
+    count = _block_count(view, most, rows)
     if spec.change:
         if spec.inputs:
             extent.require_room(spec.change, files, lost_files)
-        most = min(len(takers), extent.MOST_RANGES)
-        count = _block_count(view, most, extent.rows_a_week(files, rows))
+        count = _block_count(view, extent.most_ranges(most, files), extent.rows_a_week(files, rows))
     grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)
     block_placement.note_cut(view, workers, grid.blocks)
     held = {block: list(nodes) for block, nodes in shuffle_steps.drafted(view)[grid].items()}

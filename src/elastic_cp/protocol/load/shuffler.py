@@ -207,10 +207,9 @@ class Shuffler:
         return tuple(map(max, zip(*(extent.layers for extent in extents), strict=True)))
 
     async def whole_drafts(self) -> list[Draft]:
-        """Waits until they have their rows, and are sorted."""
-        await self._filled.until(
-            lambda: all(d.receipts.are_complete() for d in self._drafts.by_block.values())
-        )
+        """Sorted. It waits for those that are being opened from a dataset."""
+        if self.plan.form.grid.in_hash_order:
+            await self._filled.until(self._are_complete)
         self._lender.let_go()
         for draft in (drafts := list(self._drafts.by_block.values())):
             await self._sort(draft)
@@ -230,6 +229,9 @@ class Shuffler:
         if not settled:
             raise Refused("stale", "loading has ended")
         return Superseded.union(settled)
+
+    def _are_complete(self) -> bool:
+        return all(draft.receipts.are_complete() for draft in self._drafts.by_block.values())
 
     async def _send(self, courier: Courier, parcels: list[m.Parcel], arena: Arena | None, size: int) -> None:
         with span("send", bytes=size):

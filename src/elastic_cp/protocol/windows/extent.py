@@ -1,7 +1,7 @@
 """How many files a dataset has. Its record names them all, in one ledger value. See journal/few-files.md.
 
 Rules:
-- A week's files follow its rows, and never the number of nodes beyond `MOST_RANGES`.
+- A week's files follow its rows, and never the number of nodes beyond `most_ranges`.
 - An add is refused before any work once the record is so large that a fit's list of those files, or the
   record after an erasure, might not fit. Drops and erasures never are.
 """
@@ -18,10 +18,15 @@ from elastic_cp.tensor.stored.range_rewrite import FILE_BYTES
 from elastic_cp.tensor.stored.rows import HASHES
 
 MOST_RANGES = 256
-MOST_FILES = 110_000
+FEW_FILES, MOST_FILES = 20_000, 110_000
 LIST_WEIGHT = 0.4
 """What a list of superseded rows counts for."""
 FEWEST_SLIVERS = 4
+
+
+def most_ranges(nodes: int, files: Sequence[TileFile]) -> int:
+    """With a range for each node, a fit reads nothing over the network. That is worth twice the files."""
+    return nodes if nodes < 2 * MOST_RANGES and len(files) < FEW_FILES else min(nodes, MOST_RANGES)
 
 
 def rows_a_week(files: Sequence[TileFile], rows: int) -> int:

@@ -92,20 +92,29 @@ async def located_by_range(
     return await view.cluster.host.threads.quick(find_all)
 
 
+def all_homes(view: View) -> list[Member]:
+    known = view.cluster.members.known()
+    return homes.in_order(known, known, view.cluster.host.me)
+
+
 def holders(view: View, files: Sequence[TileFile], count: int) -> dict[int, list[Member]]:
     """For each range, the nodes that have nearly as much of it as any. Its home, if that is one."""
-    found, order = {}, homes.in_order(view.workers, view.cluster.members.known())
+    if len(order := all_homes(view)) != count:
+        order = homes.in_order(view.workers, view.cluster.members.known(), view.cluster.host.me)
+    found = {index: [order[index * len(order) // count]] for index in range(count)}
+    if view.spec.change:
+        return found
     size = group_size(files, count) if count > MOST_WEIGHED_RANGES else 1
     for first, own in zip(range(0, count, size), by_range(files, count, size), strict=True):
         indices, held = range(first, min(first + size, count)), Counter[Member]()
+        if size == 1 and all(found[first][0] in view.inventory.of(file.file.name) for file in own):
+            continue
         low, high = bounds(first, count)[0], bounds(indices[-1], count)[1]
         for file in heapq.nlargest(MOST_WEIGHED_FILES, own, key=attrgetter("rows")):
             held.update(
                 dict.fromkeys(view.inventory.of(file.file.name), round(rows_between([file], low, high)))
             )
         least = homes.MOSTLY * max(held.values(), default=0)
-        best = [node for node, rows in held.items() if rows >= least]
-        for index in indices:
-            home = order[index * len(order) // count]
-            found[index] = [home] if home in best or not best or view.spec.change else best
+        if best := [node for node, rows in held.items() if rows >= least]:
+            found |= {index: best for index in indices if found[index][0] not in best}
     return found
