@@ -240,7 +240,7 @@ def test_those_of_a_fit_of_every_day_on_all_nodes(year, monkeypatch):
     view, listed = Leader(year.tile_files), everything(year)
 
     async def load():
-        inputs = await versions._located(view, listed)
+        inputs = await versions.located(view, listed)
         grid = grid_choice.place_ranges(view, SCHEMA, 0, year.tile_files, year.rows)
         await open_steps.open_blocks(view, inputs, grid, range(grid.blocks))
         return grid.blocks

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from elastic_cp.protocol.epochs.stragglers import TRIAL_S
-from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.load import shuffler
 from elastic_cp.tensor.scatter.placed import Placed
@@ -165,13 +164,10 @@ def test_a_paused_worker_shows_as_a_stall_also_if_it_first_fails_a_trial(after_s
 
 
 @pytest.mark.parametrize("has_own_folders", [False, True])
-def test_a_job_beside_a_slow_machine_needs_one_epoch(has_own_folders, plant):
-    @plant(Coordinator, "__init__")
-    def as_declared(init, coordinator, *arguments):
-        init(coordinator, *arguments)
-        coordinator._claim.reads_on_slow = has_own_folders
-
+def test_a_job_beside_a_slow_machine_needs_one_epoch(has_own_folders):
     async def story(world):
+        if has_own_folders:
+            world.input_holders = [[place.machine] for place in followers(world)[:4]]
         slow = slow_down(world, followers(world)[0].machine)
         await finished(world, await users.submit(world, exchanges=20))
         assert slow in world.roster.slow

@@ -149,7 +149,7 @@ class Roles:
         }
         # Each runs once for each value of the named fields.
         self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
-            load.Prepare: (lambda request: shuffler_for(request).prepare(request), ("of_keys",)),
+            load.Prepare: (lambda request: shuffler_for(request).prepare(request), ("of_keys", "run")),
             load.Shuffle: (lambda request: shuffler_for(request).shuffle(request), ("of_keys", "bundle")),
             load.Resend: (lambda each: shuffler_for(each).resend(each), ("of_keys", "split", "blocks")),
             load.CountLabels: (shuffler.count_labels, ()),

@@ -24,8 +24,8 @@ USUAL_PACES = (0.67, 1.5)
 """Of the median. Equal machines with busy neighbours differ by so much for some seconds."""
 COST_PASSES, COST_S = {False: 2.5, True: 1.0}, 0.2
 """Of an assignment, by whether the nodes have their ranges already."""
-COST_S_A_NODE = 0.003
-"""The coordinator's part. Among 499 machines an assignment cost 1.5 s, where a pass took 0.12 s."""
+COST_S_A_NODE = 0.005
+"""The coordinator's part. Among 499 machines an assignment cost 1.5 to 2.7 s, and a pass 0.12 to 0.27 s."""
 FALL_A_PERIOD = 2.0
 """Of the residual, which is at most 1 converged."""
 JOINING_S = 0.5
@@ -56,7 +56,9 @@ class Pacing:
         self._stepped = Signal()
 
     async def before_training(self) -> None:
-        if self._gain() >= range_assignment.LEAST_GAIN:
+        """Where a move is dear, only the steps can tell whether a warm start has enough of them left."""
+        is_in_doubt = self._layout.problem.warm and fixed_cost_s(self._view) > COST_S
+        if self._gain() >= range_assignment.LEAST_GAIN and not is_in_doubt:
             await self._end_epoch()
 
     async def beside_training(

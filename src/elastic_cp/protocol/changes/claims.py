@@ -9,10 +9,9 @@ from elastic_cp.protocol.changes import later_versions, lists
 from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
-from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.records import JobRecord, State
 from elastic_cp.protocol.core.registry import Registry
-from elastic_cp.protocol.core.tasks import Signal, every, first, now
+from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.epochs.durability import NewFiles
 from elastic_cp.protocol.epochs.view import QUEUE_PHASE, JobWriter, Recover, Superseded, View
 from elastic_cp.protocol.storage.messages import AwaitCopies
@@ -101,18 +100,14 @@ async def claim(view: View, name: str) -> DatasetRecord:
 
 async def await_third_copies(view: View, folder: str) -> None:
     """Once half of the nodes have theirs, the rest get as long again. The repair makes any that lack then."""
-    began, answered, changed = now(), [], Signal()
+    began, answered, addresses = now(), dict[int, list[str] | None](), [node.address for node in view.workers]
 
-    async def wait_for(address: str) -> None:
-        answered.append(await ask(view.down, address, AwaitCopies((folder,)), SPARE_COPIES_S))
-        changed.notify()
+    async def lose_patience() -> None:
+        while 2 * len(answered) < len(addresses) and now() - began < SPARE_COPIES_S:
+            await asyncio.sleep(LOOK_EVERY_S)
+        await asyncio.sleep(min(max(LAGGING_COPIES_S, now() - began), began + SPARE_COPIES_S - now()))
 
-    async def lose_patience() -> list[None]:
-        await changed.until(lambda: 2 * len(answered) >= len(view.workers))
-        await asyncio.sleep(max(LAGGING_COPIES_S, now() - began))
-        return []
-
-    await first(every(wait_for(node.address) for node in view.workers), lose_patience())
+    await first(view.down.enter_all(addresses, AwaitCopies((folder,)), answered), lose_patience())
 
 
 async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:

@@ -1,7 +1,7 @@
 """A refresh: one job that adds files to a dataset, and fits the version that this makes.
 
-Its first epoch writes that version, as any add does. The later ones fit it, while `commit_beside` waits for
-the disks and commits it. Rules:
+It first writes that version, as any add does. It then fits it, as a rule in the same epoch, while
+`commit_beside` waits for the disks and commits it. Rules:
 - The add is committed only once the fit is loaded. So a refused period changes nothing, and drops no day.
 - The job saves no version before its record says that the add is confirmed.
 - Only the coordinator that wrote the version can commit it. If that fails, or another coordinator finds a pin
@@ -24,7 +24,7 @@ from elastic_cp.protocol.epochs.uncommitted import Uncommitted
 from elastic_cp.protocol.epochs.view import JobWriter, Recover, Superseded, View
 from elastic_cp.protocol.load import open_steps
 from elastic_cp.protocol.storage.late_saves import AwaitSaves
-from elastic_cp.protocol.windows.versions import job_inputs
+from elastic_cp.protocol.windows.versions import pinned
 
 
 class Refresh:
@@ -48,7 +48,7 @@ class Refresh:
             await self._confirm(dataset, changed)
 
     async def add(self, view: View, changing: Changing, fit: Spec) -> Inputs:
-        """Writes the next version, and returns the inputs with which the next epoch fits it."""
+        """Writes the next version, and returns its fit's inputs. They are yet to be fixed and located."""
         writer, claimed = self._writer, changing.claimed
         # A job that has begun again waits for the disks, and so meets their troubles as any add does.
         defers = writer.record.run == 0 and not fit.options.where
@@ -62,7 +62,10 @@ class Refresh:
             self._written.set_result((view, claimed, dataset, changed))
         view.spec, own = fit, writer.uncommitted
         writer.enter("list")
-        inputs = await job_inputs(view)
+        view.opened = {node: replace(opened, drafts=None) for node, opened in view.opened.items()}
+        for name in [name for name, nodes in view.inventory.holders.items() if not nodes]:
+            del view.inventory.holders[name]  # A fit can do with a damaged copy, so it looks again.
+        inputs = await pinned(view)
         if own and open_steps.long_mode_of(inputs, fit) is None:  # Its readers open the files by their paths.
             await own.saved.wait()
         return inputs

@@ -13,13 +13,13 @@ import contextlib
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from msgspec.structs import astuple
 
-from elastic_cp.protocol.core import codec
+from elastic_cp.protocol.core import codec, distance
 from elastic_cp.protocol.core.peers import Caller, Peers, ask
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.stored_format import pack, unpack
@@ -168,29 +168,25 @@ class Downward:
         await self._by_groups(paths, through, directly)
         return [replies[index] for index in sorted(replies)]
 
-    async def ask_all(
-        self, addresses: Sequence[str], request: Request[T], timeout_s: float
-    ) -> list[T | None]:
-        """As `ask` for each, with a task for each group and not for each node."""
+    async def enter_all(
+        self, addresses: Sequence[str], request: Request[T], into: dict[int, T | None]
+    ) -> None:
+        """Asks each once, with one task a group. Outcomes are entered by position as they come."""
         paths, body = list(map(self._path, addresses)), (type(request).__name__, codec.dumps(request))
-        replies = dict[int, T | None]()
 
         async def directly(index: int) -> None:
-            replies[index] = await ask(self._peers, addresses[index], request, None)
+            into[index] = await ask(self._peers, addresses[index], request, None)
 
         async def through(indices: list[int]) -> None:
             def settle(found: Replies) -> None:
                 for index, got in zip(indices, found, strict=True):
                     if got:
-                        replies[index] = codec.loads(got, request.reply_type)
+                        into[index] = codec.loads(got, request.reply_type)
 
             settle(await self._forwarder.pass_down([(paths[at], body) for at in indices], early=settle))
-            await every(directly(index) for index in indices if index not in replies)
+            await every(directly(index) for index in indices if index not in into)
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self._by_groups(paths, through, directly)
-        return list(map(replies.get, range(len(addresses))))
+        await self._by_groups(paths, through, directly)
 
     async def _by_groups(
         self,
@@ -233,13 +229,30 @@ class Downward:
             settle([b""] * len(answers))  # Their callers go directly.
 
 
+async def outcomes(
+    caller: Caller, addresses: Sequence[str], request: Request[T], timeout_s: float
+) -> dict[int, T | None]:
+    """As `ask` for each, by position. Those that have neither answered nor failed in time are left out."""
+    found = dict[int, T | None]()
+
+    async def enter(index: int) -> None:
+        found[index] = await ask(caller, addresses[index], request, None)
+
+    with contextlib.suppress(TimeoutError):
+        async with distance.timeout(timeout_s):
+            if isinstance(caller, Downward):
+                await caller.enter_all(addresses, request, found)
+            else:
+                await every(map(enter, range(len(addresses))))
+    return found
+
+
 async def ask_each(
-    caller: Caller, nodes: Iterable[Member], request: Request[T], timeout_s: float
+    caller: Caller, nodes: Sequence[Member], request: Request[T], timeout_s: float
 ) -> list[T | None]:
     """As `ask` for each."""
-    if isinstance(caller, Downward):
-        return await caller.ask_all([node.address for node in nodes], request, timeout_s)
-    return await every(ask(caller, node.address, request, timeout_s) for node in nodes)
+    found = await outcomes(caller, [node.address for node in nodes], request, timeout_s)
+    return list(map(found.get, range(len(nodes))))
 
 
 def _grouped(hops: Sequence[str | None]) -> list[list[int]]:

@@ -136,6 +136,8 @@ class Claim:
     """At most, if its rows are counted where they lie. It is a guess until they have been."""
     wants_all: bool = False
     """The job has stalled on a share."""
+    is_spread: bool = False
+    """It changes a large dataset, and so has work wherever the files lie. Slow machines still get none."""
     reads_on_slow: bool = False
     """It may have input that only slow machines can describe."""
     fallback_nodes: list[Member] = field(default_factory=list)
@@ -206,7 +208,7 @@ class Claim:
 
     @property
     def is_tiny(self) -> bool:
-        return not self.wants_all and is_tiny(self.record, self.rows)
+        return not (self.wants_all or self.is_spread) and is_tiny(self.record, self.rows)
 
     @property
     def nodes_by_rows(self) -> float:
@@ -642,7 +644,12 @@ def _is_large(claim: Claim, most: int) -> bool:
 def _wanted(claim: Claim, most: int, room: int | None) -> int:
     """Alone, with no limit to its room, as many workers as make the job any faster."""
     record, spec = claim.record, claim.record.spec
-    if claim.wants_all or claim.rows == math.inf or (room is None and _is_large(claim, most)):
+    if (
+        claim.wants_all
+        or claim.is_spread
+        or claim.rows == math.inf
+        or (room is None and _is_large(claim, most))
+    ):
         return most
     if record.layout:
         return record.layout.grid.blocks * record.layout.grid.threads

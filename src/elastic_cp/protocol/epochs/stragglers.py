@@ -13,6 +13,7 @@ from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import abandon, both, every, first, now
+from elastic_cp.protocol.core.tree_calls import outcomes
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.protocol.nodes import speeds
 from elastic_cp.protocol.nodes.heartbeats import TICK_S, Probe
@@ -33,6 +34,8 @@ HANDING_OVER_S = 5.0
 LATE_S = 1.0
 TRY_AGAIN_S = 2.0
 """For a machine that lags in a loaded job, where no wait for a disk explains that."""
+SHUNNED_BELOW, MOST_SHUNNED = 0.75, 1 / 32
+"""Shares of the usual speed, and of the workers."""
 
 log = logging.getLogger(__name__)
 
@@ -180,16 +183,21 @@ async def _speeds(
     caller: Caller, nodes: Sequence[Member], trial_s: float, timeout_s: float
 ) -> tuple[dict[Member, float], set[str]]:
     """With the machines that did not answer in time."""
-    request, due_at, late = GetSpeed(trial_s), now() + timeout_s, set[str]()
+    request, addresses = GetSpeed(trial_s), [node.address for node in nodes]
+    found = await outcomes(caller, addresses, request, timeout_s)
+    late = {node.machine for at, node in enumerate(nodes) if at not in found}
+    return {node: speed for at, node in enumerate(nodes) if (speed := found.get(at)) is not None}, late
 
-    async def speed_of(node: Member) -> float | None:
-        speed = await ask(caller, node.address, request, timeout_s + TICK_S / 10)
-        if now() >= due_at:
-            late.add(node.machine)
-        return speed
 
-    found = zip(nodes, await every(map(speed_of, nodes)), strict=True)
-    return {node: speed for node, speed in found if speed is not None}, late
+def slowest(view: View) -> tuple[str, ...]:
+    """The addresses of a few workers that have been well below the usual speed.
+
+    Passing on the rows of others goes before a node's own reading, and would leave them none of their core.
+    """
+    usual = view.cluster.members.speeds.usual
+    slow = [node for node in view.workers if usual.get(node.machine, 1.0) < SHUNNED_BELOW]
+    slow.sort(key=lambda node: usual[node.machine])
+    return tuple(node.address for node in slow[: int(MOST_SHUNNED * len(view.workers))])
 
 
 def lags(view: View, node: Member) -> bool:

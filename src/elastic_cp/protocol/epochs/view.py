@@ -594,9 +594,13 @@ class View:
         confirm = m.Confirm(self.epoch)
         asked = [member for member in self.members if holders is None or member.id in holders]
         if self.epoch.number == self.writer.record.epoch:
-            await self.each(asked, lambda _: confirm)
-            return
-        answers = await self.each(asked, lambda _: Probe())  # A refresh commits its add in a later epoch.
+            try:
+                await self.each(asked, lambda _: confirm)
+                return
+            except Refused:
+                if self.epoch.number == self.writer.record.epoch:
+                    raise
+        answers = await self.each(asked, lambda _: Probe())  # A refresh's commit outlasts epochs.
         if any(node.incarnation != answer.incarnation for node, answer in answers.items()):
             raise Recover("a node has restarted")
 

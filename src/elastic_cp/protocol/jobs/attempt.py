@@ -21,10 +21,10 @@ from elastic_cp.protocol.epochs.view import (
 from elastic_cp.protocol.jobs import old_fits
 from elastic_cp.protocol.jobs.fit import Fit, Training
 from elastic_cp.protocol.listing.readers import note_blind
-from elastic_cp.protocol.load import load_steps
+from elastic_cp.protocol.load import load_steps, open_steps
 from elastic_cp.protocol.train import epoch_start, ranks
 from elastic_cp.protocol.train.dictionary_rebuild import make_lost_labels
-from elastic_cp.protocol.windows.versions import job_inputs
+from elastic_cp.protocol.windows.versions import job_inputs, located
 
 
 class Attempt:
@@ -35,6 +35,8 @@ class Attempt:
         self._spec = view.spec
         self._changing: Changing | None = None
         self._fit: Fit | None = None
+        self._unfixed: Inputs | None = None
+        """Those of a refresh's fit, until they are in the ledger."""
 
     @property
     def training(self) -> Training | None:
@@ -49,6 +51,15 @@ class Attempt:
         return self._changing is not None and self._changing.claimed.rows >= ROWS_A_NODE * len(
             self.view.usable
         )
+
+    @property
+    def has_added(self) -> bool:
+        return self._unfixed is not None
+
+    @property
+    def opens_ranges(self) -> bool:
+        """Then a fit needs no shuffle, of which an epoch can have only one."""
+        return bool(self.inputs and open_steps.long_mode_of(self.inputs, self.view.spec) is not None)
 
     @property
     def is_searching(self) -> bool:
@@ -95,6 +106,11 @@ class Attempt:
             await self._let_the_lead_go()  # Its own nodes have stopped work for that.
             raise
 
+    async def fix_inputs(self) -> None:
+        if self._unfixed:
+            await job_lists.fix_inputs(self.view, self._unfixed)
+            self._unfixed = None
+
     async def _let_the_lead_go(self) -> None:
         if (left_s := self.view.cluster.members.speeds.leader_slow_at + HANDING_OVER_S - now()) > 0:
             await asyncio.sleep(left_s)
@@ -107,8 +123,9 @@ class Attempt:
             async with self._past_blind_machines():
                 if not self._spec.add:
                     return await self._changing.finish()
-                self.inputs = await self._refresh.add(view, self._changing, self._spec)
-                return None
+                self._unfixed = await self._refresh.add(view, self._changing, self._spec)
+                self.inputs, self._changing = await located(view, self._unfixed), None
+                return await late_options.refuse_of_fit(view, self.inputs)
         if ranks.are_fitted(writer.record):
             await durability.secure_again(view, writer.record.finals[writer.record.rank].shards)
             return await ranks.conclude(writer)
@@ -122,7 +139,7 @@ class Attempt:
             return await ranks.end_given_up(writer)
         async with self._past_blind_machines():
             if self.inputs:
-                await load_steps.load(view, self.inputs)
+                await load_steps.load(view, self.inputs, self.fix_inputs)
             layout = writer.record.layout
             assert layout is not None
             if writer.uncommitted:

@@ -70,7 +70,6 @@ class Coordinator:
         self._cluster = cluster
         uploads = [Source(upload.file, upload=upload) for upload in record.uploads]
         self._claim = Claim(record, uploads, waits=record.epoch > 0)
-        self._claim.reads_on_slow = any(folder.on for folder in cluster.host.declared.folders)
         self._writer = JobWriter(cluster, self._claim)
         self._newest = record
         self._learned = Signal()
@@ -248,18 +247,31 @@ class Coordinator:
 
         So it fails or stalls without waiting for its turn. That epoch goes on if its share is those nodes.
         """
-        writer, claim = self._writer, self._claim
+        writer, claim, cluster = self._writer, self._claim, self._cluster
+        if cluster.members.slow and not claim.reads_on_slow:
+            declared = cluster.host.declared.changed_by((await cluster.registry.folders()).changes)
+            claim.reads_on_slow = any(folder.on for folder in declared.folders)
         share = await self._turn.take() if claim.rows < math.inf else None
         if share is None and claim.memory:
             share = await self._queue()
-        attempt = await self._open(share or self._cluster.allocation.everyone(claim))
+        attempt = await self._open(share or cluster.allocation.everyone(claim))
         if share is None and not ranks.are_fitted(writer.record):
             share = await self._turn.take()
             if share is None or not attempt.view.narrow_to(self._turn.with_readers(share)):
                 await self._raise_epoch(None)
                 attempt = await self._open(await self._turn.take() or await self._queue())
-        await self._watch.over(attempt, attempt.fit(self._earned.get(writer.record.rank), self._on_running))
-        claim.sources = attempt.inputs.sources if attempt.inputs else claim.sources
+        await self._work(attempt)
+        if attempt.has_added:  # A refresh fits in the same epoch if that has the right nodes.
+            share = await self._turn.take() if attempt.opens_ranges else None
+            if share and attempt.view.narrow_to(self._turn.with_readers(share)):
+                await self._work(attempt)
+            else:
+                await attempt.fix_inputs()
+
+    async def _work(self, attempt: Attempt) -> None:
+        earned = self._earned.get(self._writer.record.rank)
+        await self._watch.over(attempt, attempt.fit(earned, self._on_running))
+        self._claim.sources = attempt.inputs.sources if attempt.inputs else self._claim.sources
 
     async def _open(self, share: Share) -> Attempt:
         self._began_at = now()
@@ -268,7 +280,7 @@ class Coordinator:
         await self._watch.over(attempt, attempt.look(), self._turn.leave_the_silent(view))
         if attempt.inputs:
             had_no_turn, self._claim.sources = self._claim.only_removes, attempt.inputs.sources
-            self._claim.wants_all |= attempt.changes_a_large_dataset
+            self._claim.is_spread |= attempt.changes_a_large_dataset
             self._cluster.allocation.join(self._claim)
             # An add that had found nothing new at first, or a fit of far more rows than the record promised.
             has_outgrown = self._claim.rows > 2 * self._claim.expected_rows

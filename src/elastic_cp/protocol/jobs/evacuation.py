@@ -45,18 +45,20 @@ def why_move(view: View, slow_for_s: float) -> str | None:
     cost_s = _reading_s(view) * (FETCHING_SHARE if is_stored else read)
     if machine == view.cluster.host.me.machine:
         cost_s = 0.0  # It gives up the lead, which ends the epoch anyway.
-    return described(machine, members.slow[machine]) if lost_s >= WAITED_SHARE * cost_s else None
+    has_cost_enough = lost_s >= WAITED_SHARE * cost_s + (cost_s and fixed_cost_s(view) - COST_S)
+    return described(machine, members.slow[machine]) if has_cost_enough else None
 
 
 def _pays(view: View, machine: str, slow_for_s: float) -> bool:
-    """Among many nodes a move costs many steps, so the machine must first have cost the training as much.
+    """Among many nodes a move costs many steps, so the machine must first have cost the job as much.
 
     Only a plainly slow one interrupts the last save, since others would have to refit and score its slices.
     """
     speed, phase = view.cluster.members.slow[machine], view.writer.phase
     if phase == "save" and speed > PLAINLY_SLOW:
         return False
-    return phase not in ("train", "save") or slow_for_s * (1 - speed) >= fixed_cost_s(view) - COST_S
+    is_beside_a_search = phase not in ("train", "save") and not view.writer.record.warm_start
+    return is_beside_a_search or slow_for_s * (1 - speed) >= fixed_cost_s(view) - COST_S
 
 
 def slow_workers(view: View) -> list[Member]:

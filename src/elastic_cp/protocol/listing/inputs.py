@@ -41,7 +41,7 @@ async def fixed_inputs(view: View) -> Inputs:
     schema = await view.going_through(
         found, lambda: batch_reader.merge_schemas(found, view.spec.options, fitted)
     )
-    return await fix(view, sources, schema)
+    return await job_lists.fix_inputs(view, as_inputs(view, sources, schema))
 
 
 async def listed(view: View) -> tuple[list[Source], set[search.Manifest]]:
@@ -69,7 +69,7 @@ async def described(
             await note_blind(view, sources, refusal)
 
 
-async def fix(
+def as_inputs(
     view: View,
     sources: Sequence[Source],
     schema: Schema,
@@ -84,8 +84,7 @@ async def fix(
         )
     without = {name for s in sources if not s.machines for name in view.blind.machines.get(s.name, ())}
     seen_on = tuple(sorted(view.live_machines - without))
-    inputs = Inputs(tuple(sources), schema, seen_on, dataset, recognized)
-    return await job_lists.fix_inputs(view, inputs)
+    return Inputs(tuple(sources), schema, seen_on, dataset, recognized)
 
 
 async def describe(view: View, sources: Sequence[Source]) -> list[tuple[InputFile, Schema]]:

@@ -31,6 +31,7 @@ class Courier:
             None if plan.is_direct else plan.mesh,
             lambda parcel: plan.destinations[parcel.block],
             lambda parcels: m.Deliver(plan.epoch, parcels, plan.of_keys),
+            plan.shunned,
         )
         self.own = self._post.own
         self._numbers = itertools.count()

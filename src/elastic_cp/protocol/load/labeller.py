@@ -45,8 +45,8 @@ class Labeller:
 
     @functools.cached_property
     def _post(self) -> Post[m.Offered]:
-        epoch, mesh = self._session.epoch, self._shuffler.plan.mesh
-        return Post(self._session, mesh, lambda each: each.owner, lambda offers: m.Offers(epoch, offers))
+        wrap, plan = functools.partial(m.Offers, self._session.epoch), self._shuffler.plan
+        return Post(self._session, plan.mesh, lambda each: each.owner, wrap, plan.shunned)
 
     async def take_offers(self, request: m.Offers) -> None:
         self._refuse_if_ended()
@@ -118,8 +118,8 @@ class Labeller:
         if request.only_offers:
             return []
         with span("fetch dictionaries"):
-            mesh, me = self._shuffler.plan.mesh, session.host.me.address
-            by_hop = grouped(owners, lambda shard: mesh.next_hop(me, owners[shard]))
+            plan, me = self._shuffler.plan, session.host.me.address
+            by_hop = grouped(owners, lambda shard: plan.mesh.next_hop(me, owners[shard], plan.shunned))
             replies = await every(self._ask(address, owners, shards) for address, shards in by_hop.items())
         return await self._finish(
             list(self._drafts.by_block),

@@ -52,11 +52,14 @@ from elastic_cp.tensor.source import Schema, Seen
 COUNTS_ASKED, COUNTS_AWAITED = 16, 4
 
 
-async def load(view: View, inputs: Inputs) -> None:
-    """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger."""
+async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[None]]) -> None:
+    """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger.
+
+    `meanwhile` is other work of the coordinator's, which must end before that, and can wait until it is idle.
+    """
     writer, spec = view.writer, view.spec
     grid, opening = await _fill_blocks(view, _as_loaded(view, inputs))
-    with beside(_build(view, grid, shuffle_steps.rows_of(inputs))) as building:
+    with beside(_build(view, grid, shuffle_steps.rows_of(inputs), meanwhile)) as building:
         await (opening() if opening else row_checks.require_one_state(view, inputs, grid))
         writer.enter("build")
         sharding, (built, saved, with_sums) = await building
@@ -175,10 +178,12 @@ async def make_labels(view: View, sharding: Sharding, earlier: Folder | None = N
     return Made(in_order, saved, view.folder(path, files))
 
 
-async def _build(view: View, grid: Grid, rows: int) -> tuple[Sharding, Made]:
+async def _build(
+    view: View, grid: Grid, rows: int, meanwhile: Callable[[], Awaitable[None]]
+) -> tuple[Sharding, Made]:
     """It begins while blocks are still opened or sorted. So the last leaves only its own part to do."""
     sharding = await _plan_shards(view, grid, rows)
-    return sharding, await make_labels(view, sharding)
+    return sharding, (await both(make_labels(view, sharding), meanwhile()))[0]
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:

@@ -62,6 +62,10 @@ class Prepare(Request[list[tuple[Stretch, ...]]], frozen=True, dict=True):
     is_direct: bool = False
     """Whether rows go straight to their blocks, and not by way of the mesh."""
     keeps_chunks: bool = False
+    opens_ranges: bool = False
+    """The blocks come from a dataset's tiles, without a shuffle."""
+    shunned: tuple[str, ...] = ()
+    """The nodes that pass nothing on if another can."""
 
     @functools.cached_property
     def _unpacked(self) -> tuple[dict[int, str], Mesh, list[str]]:

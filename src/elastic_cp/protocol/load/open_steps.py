@@ -11,6 +11,7 @@ from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Spec
 from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.epochs import stragglers
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out
 from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load import shuffle_steps
@@ -63,9 +64,8 @@ async def prepared(
     ]
     due = by_node(view.blocks, lacking)
     places = stored_format.pack(({block: node.address for block, node in placed.items()}, view.mesh, []))
-    prepare = Prepare(
-        view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0, squeeze=False
-    )
+    how = view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0
+    prepare = Prepare(*how, squeeze=False, opens_ranges=True, shunned=stragglers.slowest(view))
     _, (asked, files) = await both(
         view.each(view.members, lambda _: prepare),
         both(hand_out(view, due, question), _files_by_block(view, inputs, lacking)),

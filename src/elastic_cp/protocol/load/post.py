@@ -32,11 +32,12 @@ class Post(Generic[T]):
         mesh: Mesh | None,
         destination_of: Callable[[T], str],
         wrap: Callable[[tuple[T, ...]], Request[None]],
+        shunned: Iterable[str] = (),
     ) -> None:
         self._session = session
         self._mesh = mesh
-        self.shunned: set[str] = set()
-        """Relays that have been late."""
+        self.shunned = set(shunned)
+        """Relays that are slow, or have been late."""
         self._destination_of = destination_of
         self._wrap = wrap
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)

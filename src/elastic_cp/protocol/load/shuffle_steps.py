@@ -7,11 +7,12 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import placement, stored_format
+from elastic_cp.protocol.core import placement, stored_format, tree
 from elastic_cp.protocol.core.mesh import MOST_DIRECT_NODES
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import both, every, first
+from elastic_cp.protocol.epochs import stragglers
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
@@ -175,13 +176,12 @@ async def _complete(
         is_direct=form.rows >= ROWS_FOR_A_CONNECTION * len(view.members) ** 2
         and len(view.members) <= MOST_DIRECT_NODES,
         keeps_chunks=keeps,
+        shunned=stragglers.slowest(view),
     )
-    resending = Resending(
-        view,
-        await view.each(view.members if view.cluster.members.slow else have_chunks(view), lambda _: prepare),
-        work,
-        of_keys=form.is_of_keys,
-    )
+    # A node that passes the plan down the tree could get rows first, and then take seconds over it.
+    is_first = view.cluster.members.slow or (prepare.squeeze and len(view.members) > tree.WIDEST)
+    kept = await view.each(view.members if is_first else have_chunks(view), lambda _: prepare)
+    resending = Resending(view, kept, work, of_keys=form.is_of_keys)
     borrowing = Borrowing(view, is_allowed=not prepare.compares)
     queues_of = _queues(view, pieces, work := resending.unread, borrowing)
     view.go_on("loading")
@@ -240,7 +240,7 @@ async def _complete(
         view, lambda: (read + total_rows - unordered) / 2 / total_rows if work else 1.0
     )
     sending = first(every([resending.run(), *feeding]), under_way.leave_the_late(), leaving)
-    await both(view.each(view.members, lambda _: prepare), sending)
+    await both(view.each((node for node in view.members if node not in kept), lambda _: prepare), sending)
     await borrowing.end()
 
 

@@ -193,7 +193,9 @@ class Shuffler:
         return m.Shuffled(bundle.rows, digests)
 
     async def deliver(self, request: m.Deliver) -> None:
-        _, courier = await self._state()
+        plan, courier = await self._state()
+        if plan.opens_ranges:  # It is a late repeat from a refresh's add.
+            raise Refused("stale", "the shuffle has ended")
         if len(own := courier.own(request.parcels)) == len(request.parcels):
             await self._take(own)
         else:
@@ -208,7 +210,7 @@ class Shuffler:
 
     async def whole_drafts(self) -> list[Draft]:
         """Sorted. It waits for those that are being opened from a dataset."""
-        if self.plan.form.grid.in_hash_order:
+        if self.plan.opens_ranges:
             await self._filled.until(self._are_complete)
         self._lender.let_go()
         for draft in (drafts := list(self._drafts.by_block.values())):

@@ -20,6 +20,7 @@ from elastic_cp.protocol.core.ports import Epoch, Member, Request
 from elastic_cp.protocol.core.records import PUBLIC_NOTE, Layout, Spec
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import every
+from elastic_cp.protocol.epochs import stragglers
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View, by_node
 from elastic_cp.protocol.load.shuffler import Shuffler
@@ -59,10 +60,13 @@ async def save(view: View, folder: str, first: int) -> list[Stored]:
     nodes, rows = dict.fromkeys(view.blocks), defaultdict[int, list[Member]](list)
     for node in nodes:
         rows[view.mesh.place(node.address).row if len(nodes) > tree.WIDEST else 0].append(node)
-    busy = {node for node, shards in by_node(view.owners).items() if len(shards) > 1}
+    busy = {node.address for node, shards in by_node(view.owners).items() if len(shards) > 1}
+    busy.update(stragglers.slowest(view))
     calls = []
     for number, row in enumerate(rows.values(), first):
-        root, *below = sorted(reversed(row), key=lambda node: node in busy or node.address not in view.mesh)
+        root, *below = sorted(
+            reversed(row), key=lambda node: node.address in busy or node.address not in view.mesh
+        )
         calls.append((root, SaveSums(view.epoch, tuple(own.address for own in below), f"{folder}/{number}")))
     return list(filter(None, await view.calls(calls)))
 

@@ -23,6 +23,7 @@ PLAINLY_SLOW = 1 / 8
 UNANSWERED = 0.04
 """The figure of a machine that has yet to end a trial."""
 LEAST_MACHINES = 3
+KEPT_WEIGHT = 0.7
 LAGS_FOR_S = 5.0
 TRY_EVERY_S = 10.0
 
@@ -54,6 +55,8 @@ class Speeds:
         self._tried_at: dict[str, float] = {}
         self.latest: dict[str, float] = {}
         """By machine: its share of the usual speed at ordinary work."""
+        self.usual: dict[str, float] = {}
+        """The same as a moving mean, over all jobs."""
         self.unheard: set[Member] = set()
         """Late with an answer, and not tried since. One that is given up meanwhile may return as slow."""
         self.lead_was_handed_over = False
@@ -69,6 +72,7 @@ class Speeds:
         if len({node.machine for node in latest}) >= LEAST_MACHINES:
             for machine, share in shares(speeds, latest).items():
                 self.latest[machine] = share
+                self.usual[machine] = KEPT_WEIGHT * self.usual.get(machine, 1.0) + (1 - KEPT_WEIGHT) * share
                 self._lagged_at[machine] = now if share < SLOW_SHARE else -math.inf
 
     def lags(self, machine: str, now: float) -> bool:

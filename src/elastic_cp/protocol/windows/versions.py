@@ -13,7 +13,7 @@ from elastic_cp.protocol.core.records import Inputs, Source, Upload
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.epochs import job_lists
 from elastic_cp.protocol.epochs.view import Superseded, View
-from elastic_cp.protocol.listing.inputs import fix, fixed_inputs
+from elastic_cp.protocol.listing.inputs import as_inputs, fixed_inputs
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges, size_estimate
@@ -120,35 +120,42 @@ def readable(inputs: Inputs, inventory: Inventory) -> Inputs:
 
 async def job_inputs(view: View) -> Inputs:
     """Of a job that fits, be they files or a dataset."""
-    if (name := named_by(view.spec.inputs)) is None:
+    if named_by(view.spec.inputs) is None:
         return await fixed_inputs(view)
-    writer, registry = view.writer, view.cluster.registry
+    record = view.writer.record
+    is_of_its_add = view.spec.add and not record.pin
+    inputs = None if is_of_its_add else await view.cluster.registry.inputs(record)
+    # A tiny job's list is written before its completed options, which may have been lost with a leader.
+    if inputs is None or (inputs.sources and not (record.said or record.layout)):
+        inputs = await job_lists.fix_inputs(view, await pinned(view))
+    if not inputs.sources:  # The job has been deleted.
+        raise Superseded
+    return await located(view, inputs)
+
+
+async def pinned(view: View) -> Inputs:
+    """Of the newest version. They are yet to be fixed in the ledger."""
+    writer, registry, name = view.writer, view.cluster.registry, named_by(view.spec.inputs)
+    assert name is not None
 
     async def newest() -> DatasetRecord:
         own = writer.uncommitted
         return own.dataset if own else existing(name, await current(registry, name))[0]
 
-    pin = writer.record.pin
-    inputs = None if view.spec.add and not pin else await registry.inputs(writer.record)  # Those of its add.
-    # A tiny job's list is written before its completed options, which may have been lost with a leader.
-    if inputs is None or (inputs.sources and not (writer.record.said or writer.record.layout)):
-        if pin is None or pin.epoch != view.epoch.number:
-            # Nodes may have rows of another version, or those of a refresh's add.
-            rereads = writer.record.rereads + bool(pin or view.spec.add)
-            pin = Pin(name, (await newest()).version, view.epoch.number)
-            await writer.write(lambda record: replace(record, pin=pin, rereads=rereads))
-        dataset = await with_lists(view, await newest())
-        found, options = await view.cluster.host.threads.compute(
-            lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None)
-        )
-        view.spec = traces.having_read(writer.record, view.spec, dataset.version)
-        await complete_options(view, options, dataset.options)
-        share = await size_estimate.kept_share(view, dataset, found, lambda: _located(view, found))
-        read = found.dataset and replace(found.dataset, epoch=pin.epoch)
-        inputs = await fix(view, size_estimate.scaled(found.sources, share), found.schema, read)
-    if not inputs.sources:  # The job has been deleted.
-        raise Superseded
-    return await _located(view, inputs)
+    if (pin := writer.record.pin) is None or pin.epoch != view.epoch.number:
+        # Nodes may have rows of another version, or those of a refresh's add.
+        rereads = writer.record.rereads + bool(pin or view.spec.add)
+        pin = Pin(name, (await newest()).version, view.epoch.number)
+        await writer.write(lambda record: replace(record, pin=pin, rereads=rereads))
+    dataset = await with_lists(view, await newest())
+    found, options = await view.cluster.host.threads.compute(
+        lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None)
+    )
+    view.spec = traces.having_read(writer.record, view.spec, dataset.version)
+    await complete_options(view, options, dataset.options)
+    share = await size_estimate.kept_share(view, dataset, found, lambda: located(view, found))
+    read = found.dataset and replace(found.dataset, epoch=pin.epoch)
+    return as_inputs(view, size_estimate.scaled(found.sources, share), found.schema, read)
 
 
 async def with_lists(view: View, dataset: DatasetRecord) -> DatasetRecord:
@@ -165,7 +172,7 @@ async def with_lists(view: View, dataset: DatasetRecord) -> DatasetRecord:
     return replace(dataset, options=options)
 
 
-async def _located(view: View, inputs: Inputs) -> Inputs:
+async def located(view: View, inputs: Inputs) -> Inputs:
     if (uncommitted := view.writer.uncommitted) and not uncommitted.saved.is_set():
         view.inventory.holders.update(uncommitted.unsaved)
     await ranges.find(view, (file for own in tile_files(inputs.sources) for file in own.named()))

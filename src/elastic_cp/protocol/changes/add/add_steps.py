@@ -110,7 +110,8 @@ async def _write_plan(
             return await job_lists.inputs(view), recognized
         schema = schemas.for_adding(schema, _stored_columns(read.schema, notes), read.long_mode)
         schema = await spellings.with_stored_clocks(view, dataset, schema, notes.has_all_facts)
-    return await listing.fix(view, wanted, schema, read, recognized), recognized
+    inputs = listing.as_inputs(view, wanted, schema, read, recognized)
+    return await job_lists.fix_inputs(view, inputs), recognized
 
 
 def _merged(dataset: DatasetRecord, notes: Notes, found: Found, options: InputOptions) -> Schema:
