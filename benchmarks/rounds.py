@@ -321,9 +321,7 @@ def main():
         "--steps", nargs="+", choices=("files", "add", "window", "refresh"), default=["add", "refresh"]
     )
     parser.add_argument("--until", metavar="KIND", help="end each job after such a round, such as Serve")
-    parser.add_argument(
-        "--profile", metavar="NODE", help="in the last step: `leader`, or a name such as m7.0"
-    )
+    parser.add_argument("--profile", nargs="+", default=(), help="`leader`, or nodes such as m7.0")
     parser.add_argument("--log", action="store_true")
     args = parser.parse_args()
     args.folder.mkdir(parents=True, exist_ok=True)
