@@ -207,13 +207,20 @@ def test_a_node_that_vouches_for_the_dead_is_caught(plant):
         play(story, World(0, 9, width=3))
 
 
-def test_replies_that_are_mixed_up_on_their_way_are_caught(plant):
+@pytest.mark.parametrize("seed", range(3))
+def test_replies_that_are_mixed_up_on_their_way_are_caught(plant, seed):
+    async def story(world):
+        world.input_holders = [[f"m{number}"] for number in (1, 3, 5, 8)]  # So that the listings differ.
+        await finished(world, await users.submit(world, exchanges=2, grid=(BLOCKS, 1, 1)), 15)
+
+    play(story, World(seed, 9, width=3))
+
     @plant(tree_calls, "unpack")
     def shifted(unpack, data, kind):
         return unpack(data, kind)[:: -1 if kind is tree_calls.Replies else 1]
 
     with pytest.raises((Violation, AssertionError)):
-        play(lambda world: training(world, grid=(BLOCKS, 1, 1)), World(0, 9, width=3))
+        play(story, World(seed, 9, width=3))
 
 
 @scenario(machines=MACHINES, one_host=True)
