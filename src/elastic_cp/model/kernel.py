@@ -87,7 +87,7 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_void_p, "tables joint_counts places"),
         *_fields(ctypes.c_int64, "outer joint_rows"),
         ("joint_strides", ctypes.c_int64 * 7),
-        *_fields(ctypes.c_int64, "is_tabled decoded_first decoded_end"),
+        *_fields(ctypes.c_int64, "is_packed is_tabled decoded_first decoded_end"),
         ("annealing", ctypes.c_int64),
         ("powers", ctypes.c_double * 7),
         ("smoothing", ctypes.c_double * 7),
@@ -239,6 +239,7 @@ class Kernel:
 
     def _put(self, name: str, terms: Iterable[Term], floor: float = 0.0) -> None:
         self._provide(name)
+        self._state.is_packed = False
         for out, term in zip(self._by_mode(name), terms, strict=True):
             mixed(term, least=floor / math.sqrt(len(out) or 1), out=out, threads=self._state.threads)
 
@@ -353,6 +354,7 @@ class Kernel:
     def borrow_shared(self, other: "Kernel") -> None:
         """Refits against the very replica of a kernel for other slices."""
         self._attach(rows=other._arrays["rows"])
+        self._state.tables = None  # They would not follow its changes.
 
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:
         """Begins a period. The block's expected counts by the center are `shared[m] * scales[m]`."""

@@ -127,7 +127,7 @@ static TARGET void end_batch(struct state *s) {
     poisson_unspill(s);
     struct mode mode = {.is_first = s->weight == 0, .keep = 1 - taken, .add = add};
     s->weight += taken * (1 - s->weight);
-    s->in_batch = s->unspilled = 0;
+    s->in_batch = s->unspilled = s->is_packed = 0;
     if (!s->annealing) weigh(s, &mode);
     for (int m = 0; m < s->modes; m++) rebuild_mode(s, m, mode);
 }

@@ -76,7 +76,8 @@ int64_t poisson_advance(struct state *s, int64_t entries) {
         sweep.at_end = kernel->hand_in;
         const int64_t held = s->starts[sweep.end] - s->starts[s->cursor];
         s->is_tabled = s->tables && s->counts && held >= ENTRIES_A_TABLED_ROW * (s->joint_rows + rows_of(s, s->outer));
-        if (s->is_tabled) kernel->pack_tables(s);
+        if (s->is_tabled && !s->is_packed) kernel->pack_tables(s);
+        s->decoded_first = s->decoded_end = 0;
         const int copied = share_out(s, &sweep, sums);
         if (s->is_tabled) kernel->spread_joint_counts(s);
         s->is_tabled = 0;

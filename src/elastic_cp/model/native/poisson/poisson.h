@@ -66,6 +66,7 @@ struct state {
     float *tables, *joint_counts;
     uint32_t *places;
     int64_t outer, joint_rows, joint_strides[MOST_MODES];
+    int64_t is_packed; /* Whether the tables are of the present rows. */
     int64_t is_tabled, decoded_first, decoded_end; /* Of the sweep under way. */
 
     /* With `annealing`, the replica is the running average alone, smoothed and raised to a power. */

@@ -50,7 +50,7 @@ INLINE void pack_rows(struct state *s, int64_t n) {
 
 static TARGET void pack_tables(struct state *s) {
     WITH_VECTORS(pack_rows(s, n))
-    s->decoded_first = s->decoded_end = 0;
+    s->is_packed = 1;
 }
 
 INLINE void spread_rows(struct state *s, int64_t n) {
