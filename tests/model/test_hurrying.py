@@ -54,7 +54,7 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
     blocks = {0: SimpleNamespace(block=SimpleNamespace(indices=None))}
     threads = SimpleNamespace(compute=compute)
     working = worker.Working(
-        SimpleNamespace(scope=Scope(), threads=threads, periods=Periods(), blocks=blocks)
+        SimpleNamespace(scope=Scope(), threads=threads, periods=Periods(), blocks=blocks, continued={})
     )
     monkeypatch.setattr(worker, "Link", lambda *_: Link())
     monkeypatch.setattr(working, "_replica", replica)

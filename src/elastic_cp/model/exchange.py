@@ -69,6 +69,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     shown.
     """
 
+    @property
+    def keeps_rows(self) -> bool:
+        """Whether the private rows stay with the worker, so that the center's are stale afterwards."""
+        return self.share < 1 or self.anchor
+
 
 class ProgressEstimate(msgspec.Struct, frozen=True, eq=False):
     """How well the center that a period started from fits a fixed sample of the block, at any fixed scale."""

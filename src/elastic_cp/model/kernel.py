@@ -124,6 +124,8 @@ def column_sums(rows: Array, threads: int = 1) -> Array:
     """In float64."""
     if is_paged(rows):
         return np.asarray(sum(column_sums(piece, threads) for piece in pieces_of(rows)))
+    if not rows.strides[1]:
+        return np.full(rows.shape[1], rows[:, :1].sum(dtype=np.float64))
     rows, sums = _readable(rows), np.zeros(rows.shape[1])
     _library().poisson_column_sums(*_place(rows), *rows.shape, threads, sums.ctypes.data)
     return sums

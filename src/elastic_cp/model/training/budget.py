@@ -73,7 +73,7 @@ class Budget:
         else:
             self.batch = max(1, min(settings.batch or batch, entries))
             self.planned = settings.period * self.batch if settings.period else planned
-        self.done = 0
+        self.done = self._spared = 0
         # The job's own periods are short, but one that the user gave may be of any length.
         self._longest_s = plan.seconds if settings.period and plan.seconds is not None else math.inf
         self._plan = plan
@@ -96,6 +96,10 @@ class Budget:
     def spend(self, entries: int) -> None:
         self.done += entries
 
+    def spare(self, entries: int) -> None:
+        """Of the period's, which were visited before its first mini-batch."""
+        self.done = self._spared = entries
+
     def rounds(self, efforts: Sequence[int]) -> Iterator[int]:
         """Those of a refit that are made: the first, and each next one if time is left for half of it."""
         allowed_s, spent = self._plan.seconds, 0
@@ -109,4 +113,4 @@ class Budget:
         """Whether to run another mini-batch. A block with entries always runs one."""
         if self._entries == 0 or self.done >= self.planned:
             return False
-        return self.done == 0 or not (self._stopped() or self.seconds >= self._longest_s)
+        return self.done == self._spared or not (self._stopped() or self.seconds >= self._longest_s)

@@ -59,7 +59,8 @@ def _nonnegative_rows(
 ) -> Array:
     rank = problem.settings.rank
     if mode == problem.slice_mode:
-        return np.repeat((margins / rank).astype(np.float32)[:, None], rank, axis=1)
+        even = np.broadcast_to((margins / rank).astype(np.float32)[:, None], (len(margins), rank))
+        return even if problem.has_private_slices else even.copy()  # Those are replaced whole.
     if mode in problem.fixed and earlier is not None:
         return earlier
     shares = (margins / problem.totals.absolute).astype(np.float32)[:, None]

@@ -12,6 +12,7 @@ A block may hold only the rows that it touches, and a rest (`touched_rows.py`). 
 """
 
 import functools
+import itertools
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -120,7 +121,7 @@ class PoissonReplica:
         self._held: dict[int, Array] = {}
         """By mode: the counts that the center holds for this block."""
         self._unproposed: Array | None = None
-        """Private rows after a period on a share. Copying all of them would cost more than such a period."""
+        """Private rows that the center lacks. A copy's fresh pages would cost more than a short period."""
         self._started: list[Array] = []
         """A sample of the shared rows that the latest period started from."""
         self._noise = 0.0
@@ -133,8 +134,8 @@ class PoissonReplica:
         """The same, of the latest period that was a whole pass."""
         self._anchor: Anchor | None = None
         self._sampled_part = sampled_part(problem)
-        self._scored: tuple[list[Array], float] | None = None
-        """The factors that the last refit left, and their likelihood."""
+        self._scored: tuple[list[Array], Score] | None = None
+        """The factors that the last refit left, and their score."""
 
     @property
     def counts(self) -> Counts:
@@ -144,12 +145,16 @@ class PoissonReplica:
     def counts(self, counts: Counts) -> None:
         self._held = dict(counts)
 
+    def begin_from(self, own: Array) -> None:
+        self._unproposed = own
+
     def score(self, factors: list[Array]) -> Score:
-        scored, mode, likelihood = self._scored, self._block.slice_mode, None
+        scored, mode = self._scored, self._block.slice_mode
         if scored and _are_one(scored[0][mode], factors[mode]):
-            is_same = all(np.array_equal(scored[0][each], factors[each]) for each in self._shared_modes)
-            likelihood = scored[1] if is_same else None
-        return poisson_score(self._problem, self._block, factors, likelihood)
+            shared = ((scored[0][each], factors[each]) for each in self._shared_modes)
+            if all(itertools.starmap(np.array_equal, shared)):
+                return scored[1]
+        return poisson_score(self._problem, self._block, factors)
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
@@ -198,7 +203,7 @@ class PoissonReplica:
                     * center.exposure
                 )
             self._complete_replicated(center, own)
-            finite = bool(np.isfinite(column_sums(own)).all())
+            finite = bool(np.isfinite(self._scored[1].loss if self._scored else column_sums(own)).all())
             drowned = plan.final and self._is_drowned(factors)
             refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
             return refitted, Report(
@@ -221,13 +226,18 @@ class PoissonReplica:
         self._kernel.set_coarse(self._bears_rounding())
         self._solve_ill_conditioned(start, own, budget)
         anchors = plan.anchor and self._total > 0 and not self._is_below_float32
-        anchors = anchors and has_a_fair_sample(self._problem, self._margins[mode])
+        anchors = anchors and self._has_a_fair_sample
         observed = self._observed(start, start.own, [mode, *self._shared_modes])
         self._expose_private(observed[0])
-        sampled = self._count_the_sample(start, own, stopped) if anchor or anchors else []
+        sampled, counted = self._count_the_sample(start, own, stopped) if anchor or anchors else ([], 0)
         self._anchor = anchor
+        if anchors:  # The pass ends where the sample begins.
+            self._kernel.seek(0)
+            budget.spare(counted)
 
         def completed(seen: list[Array]) -> list[Array]:
+            if anchors:
+                seen = list(map(np.add, seen, sampled))
             if anchors and not stopped():
                 self._anchor = Anchor([each.copy() for each in seen], sampled, self._sampled_part)
             return self._completed(start, own, seen, observed)
@@ -245,7 +255,7 @@ class PoissonReplica:
         spread = _distance(self._started, self._sampled(counts), center.own_sums) + self._noise
         self._make_room()
         proposals, mass = self._propose(plan, start, counts, own, weight)
-        if plan.share < 1 or anchor:
+        if plan.keeps_rows or anchor:
             proposals[mode], self._unproposed = None, own
         return proposals, Report(
             turn=plan.turn,
@@ -271,28 +281,38 @@ class PoissonReplica:
         is_many = is_large(self._problem) and self._problem.shape[self._block.slice_mode] >= MANY_SLICES
         return is_many and self._private and self._gain >= DISTINCT and self._lift == 1
 
+    @functools.cached_property
+    def _has_a_fair_sample(self) -> bool:
+        is_part = self._first_of_the_last(self._sampled_part) > 0
+        return is_part and has_a_fair_sample(self._problem, self._margins[self._block.slice_mode])
+
     def _first_of_the_last(self, part: float) -> int:
         """The slice at which this part of the entries is left."""
         starts = self._block.starts
         return int(np.searchsorted(starts, int((1 - part) * starts[-1]), side="right")) - 1
 
-    def _count_the_sample(self, start: Start, own: Array, stopped: Callable[[], bool]) -> list[Array]:
+    def _count_the_sample(
+        self, start: Start, own: Array, stopped: Callable[[], bool]
+    ) -> tuple[list[Array], int]:
+        """With the entries that it has counted."""
         kernel, starts, first = self._kernel, self._block.starts, self._first_of_the_last(self._sampled_part)
+        entries, done = int(starts[-1] - starts[first]), 0
 
         def run() -> None:
+            nonlocal done
             kernel.seek(first)
-            left = int(starts[-1] - starts[first])
-            while left > 0 and not stopped():
-                left -= kernel.advance(min(left, self._chunk(int(starts[-1]))))
+            while done < entries and not stopped():
+                done += kernel.advance(min(entries - done, self._chunk(int(starts[-1]))))
 
         self._load_slices(start, own, INNER)
         kernel.set_shared(start.shared, start.sums)
-        return [each.copy() for each in kernel.count(run)]
+        return [each.copy() for each in kernel.count(run)], done
 
     def _start(self, factors: list[Array], own_sums: Array | None = None) -> Start:
         own, shared = factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
         # Any mode's counts have the sums of private rows.
-        counts = min(self._held.values(), key=len) if self._private and self._held else own
+        latest = own if self._unproposed is None else self._unproposed
+        counts = min(self._held.values(), key=len) if self._private and self._held else latest
         return Start(
             own, shared, list(map(self._sums, shared)), self._sums(counts) if own_sums is None else own_sums
         )
@@ -504,19 +524,20 @@ class PoissonReplica:
                 budget.spend(self._kernel.refit(min(self._chunk(entries), entries - budget.done), drops))
 
         is_whole = not self._private or np.allclose(center.exposure, 1, rtol=1e-5)
-        exposure = np.maximum(center.exposure, 1e-30).astype(np.float32)
+        exposure, likelihood = np.maximum(center.exposure, 1e-30).astype(np.float32), None
         if final and self._scores_in_the_refit():
             *shared, last = center.shared
             shared.append(last if is_whole else last / exposure)
             is_near = _distance(self._passed_from, self._sampled(center.shared), center.own_sums) < NEAR
             likelihood = self._kernel.scored(run, shared, self._problem.epsilon, narrows=drops and is_near)
-            if budget.done == entries:
-                self._scored = center.with_own(own, self._block.slice_mode), likelihood
         else:
             self._kernel.set_shared(center.shared, center.sums)
             run()
         if not is_whole:
             own /= exposure
+        if likelihood is not None and budget.done == entries:
+            factors = center.with_own(own, self._block.slice_mode)
+            self._scored = factors, poisson_score(self._problem, self._block, factors, likelihood)
 
     def _scores_in_the_refit(self) -> bool:
         """That takes the shared rows without their floor. After a whole pass, no entry rests on the floor."""

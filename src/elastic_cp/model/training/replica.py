@@ -40,6 +40,9 @@ class CountingReplica(Replica, Protocol):
     """Those that the center holds for the block once the latest proposal is applied. A new replica can be
     given a lost one's. The arrays are replaced, and never written."""
 
+    def begin_from(self, own: Array) -> None:
+        """Before the first period: better private rows than the center's, which become the replica's."""
+
 
 def make_replica(problem: Problem, index: int, block: Block, margins: list[Array]) -> Replica:
     """The replica of block `index`. `margins`: each row's sum of magnitudes over the whole tensor."""

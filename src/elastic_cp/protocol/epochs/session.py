@@ -101,6 +101,8 @@ class Session:
     """Of the range of a dataset that it is opening or writing."""
     paces: list[float] = field(default_factory=list, init=False)
     """The entries a second of its latest periods."""
+    continued: "dict[int, asyncio.Task[dict[int, Array] | None]]" = field(default_factory=dict, init=False)
+    """By shard, a warm start's private rows until its worker takes them."""
     handouts: dict[int, Array] = field(default_factory=dict, init=False)
     """Packed, by checksum."""
     could_not_spill: bool = field(default=False, init=False)

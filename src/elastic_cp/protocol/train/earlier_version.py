@@ -57,6 +57,18 @@ def _cut(layout: Layout) -> object:
     return layout.sharding, grid.slice_mode, grid.bounds, grid.in_hash_order
 
 
+def begin_to_continue(session: Session, shard: int, earlier: EarlierShard, own: Dictionary) -> None:
+    """For the shard's worker alone, which fits them in place. The center's would have to be copied."""
+    session.continued[shard] = session.scope.spawn(continued_rows(session, earlier, own))
+
+
+async def take_continued(session: Session, block: int, mode: int) -> Array | None:
+    first, *more = session.blocks[block].spans[mode]
+    task = session.continued.pop(first.shard, None)
+    rows = await session.scope.outcome(task) if task and not more else None
+    return rows[mode] if rows else None
+
+
 async def continued_rows(session: Session, earlier: EarlierShard, own: Dictionary) -> dict[int, Array] | None:
     """For a private shard with these labels. None unless this node has both files."""
     me, (mode,) = session.host.me.address, own.labels

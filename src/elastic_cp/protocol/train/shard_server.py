@@ -23,7 +23,7 @@ from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.memory_budget import LEAST_ROOM
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.earlier_version import continued_rows
+from elastic_cp.protocol.train.earlier_version import begin_to_continue, continued_rows
 from elastic_cp.protocol.train.owner import (
     Owner,
     Proposals,
@@ -89,7 +89,9 @@ class Serving:
             if order.rows:
                 return (await self._session.store.load(order.rows, Shard)).rows
             dictionary = await self._session.store.load(order.dictionary, Dictionary)
-            if order.earlier and (rows := await continued_rows(self._session, order.earlier, dictionary)):
+            if order.earlier and shard not in self._paged:
+                begin_to_continue(self._session, shard, order.earlier, dictionary)
+            elif order.earlier and (rows := await continued_rows(self._session, order.earlier, dictionary)):
                 return rows
             matched = {} if earlier is None else await self._matched(request, dictionary.labels, earlier)
             return await self._session.threads.compute(lambda: self._first_rows(request, dictionary, matched))

@@ -250,6 +250,7 @@ class Steps:
         if not self._controller.plan.passes:
             self._outbox.put_nowait(self._hurries(()))
         cut_short = await self._hurry_the_late() if self._controller.plan.brief else set()
+        has_rows = False  # Whether the center's private rows have been fitted.
         while self._latest.unfinished or not (self._latest.has_ended or self._is_pausing):
             self._allow_for_stalls()
             wait_s = self._seal_at() - now() if self._arrivals else math.inf
@@ -257,7 +258,10 @@ class Steps:
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
             tally, self._tallies, self._arrivals = Tally.add(self._tallies), [], {}
-            is_whole = self._controller.plan.share == 1  # Or most private rows are not fitted yet.
+            done = self._controller.plan
+            has_rows = not done.keeps_rows and (
+                has_rows or not (done.look or done.estimated or not done.passes)
+            )
             with span("seal", step=self.step + 1, exchanges=len(tally.work)):
                 decision = self._controller.step(tally, now())
             if decision.verdict is Verdict.DIVERGED:
@@ -265,7 +269,7 @@ class Steps:
             final = decision.verdict is not Verdict.CONTINUE
             self._unfitted, cut_short = (self._unfitted - tally.work.keys()) | cut_short, set()
             # A save just before the last step would only hold that up, and then be replaced.
-            is_worth_saving = decision.may_save and is_whole and not (self._unfitted or decision.plan.final)
+            is_worth_saving = decision.may_save and has_rows and not (self._unfitted or decision.plan.final)
             can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
             self._is_pausing = not final and self.should_pause(tally) and can_pause
             self._has_pinned_the_end = (

@@ -30,6 +30,7 @@ from elastic_cp.protocol.epochs.messages import Exchange
 from elastic_cp.protocol.epochs.periods import Outcome, Period, Worker
 from elastic_cp.protocol.epochs.session import KeptRows, Session, Span
 from elastic_cp.protocol.train import messages as m
+from elastic_cp.protocol.train.earlier_version import take_continued
 from elastic_cp.protocol.train.layers import subsets_of
 from elastic_cp.protocol.train.link import Link, Reading
 from elastic_cp.protocol.train.owner import Rows, in_memory
@@ -91,6 +92,8 @@ class Working:
         is_in_memory = not is_paged(session.blocks[work.block].block.indices)
         if is_paged(factors[mode]) and is_in_memory:
             factors[mode] = await session.threads.compute(lambda: np.asarray(factors[mode]))
+        if session.continued and (own := await take_continued(session, work.block, mode)) is not None:
+            cast(CountingReplica, replica).begin_from(own)
         link.inherit_momentum(replica.momentum)
         if work.inherits:
             assert inherited is not None
