@@ -229,6 +229,9 @@ class Controller:
             return now
         return math.inf if self.plan.barrier else min(ready.values()) + GATHER_S
 
+    def hurry_at(self, ready, now):
+        return min(ready.values()) + GATHER_S / 2 if ready and self.plan.brief else math.inf
+
     def _awaited(self):
         """As in a real fit, only the last steps wait for a late block, and not for one that is away."""
         return set(range(len(self._exchanges))) - (self._late if self.takes_late_blocks else self._away)
@@ -251,7 +254,10 @@ class Controller:
         else:
             barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
             self.plan = Plan(
-                barrier=barrier, prompt=self._steps % 4 == 3, passes=0.5 if self._steps % 7 > 3 else 1.0
+                barrier=barrier,
+                brief=not (barrier or self._late) and full and self._steps % 3 == 1,
+                prompt=self._steps % 4 == 3,
+                passes=0.5 if self._steps % 7 > 3 else 1.0,
             )
         return Decision(
             rule=Rule(standing=self._settings.method == "average"), plan=self.plan, verdict=verdict

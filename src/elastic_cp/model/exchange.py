@@ -22,7 +22,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     barrier: bool = False
     """The step that takes this exchange waits for every block."""
     brief: bool = False
-    """With `barrier`: late blocks are told to end the period, and propose what they have."""
+    """Late blocks may be told to end the period, and propose what they have."""
     prompt: bool = False
     """Announce the exchange while its parts are on their way, as behind a barrier."""
     anew: bool = False

@@ -31,6 +31,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model.control import cuts
 from elastic_cp.model.control.lateness import SLIGHT, Lateness, LatenessState
 from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.periods import Periods
@@ -42,7 +43,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scalars import as_python
 from elastic_cp.model.solvers.steps import LEAST_STEP, samples_zeros
-from elastic_cp.model.training.budget import MANY_SLICES, REFIT_SHARE, first_share, has_long_passes
+from elastic_cp.model.training.budget import MANY_SLICES, REFIT_SHARE, first_share, has_long_passes, is_large
 from elastic_cp.model.training.groups import estimated_part, needs_confirming
 from elastic_cp.model.training.merge_rule import center_rate
 from elastic_cp.model.training.pass_estimates import can_estimate
@@ -158,6 +159,8 @@ class Running(msgspec.Struct):
     """The latest passes in a row that were."""
     stopping: bool = False
     is_precise: bool = False
+    may_cut: bool = True
+    """Until cutting the slowest passes short has once held the center back."""
     lost: LostBlocks = msgspec.field(default_factory=LostBlocks)
 
 
@@ -223,6 +226,12 @@ class Controller:
         if (is_held or self._running.lost.are_awaited(ready)) and not self._running.stopping:
             return max(close_at, self._deadline - self._refit_s)
         return close_at
+
+    def hurry_at(self, ready: Mapping[int, float], now: float) -> float:
+        """When to tell the other blocks to propose what they have. `ready` is in the order of arrival."""
+        if not self.plan.brief or self.plan.barrier or self._quorum.behind:
+            return math.inf
+        return cuts.due_at(list(ready.values()), self._problem.blocks, self._quorum.began_at or now)
 
     def step(self, tally: Tally, now: float) -> Decision:
         done, rule = self.plan, self._rule(tally)
@@ -371,7 +380,10 @@ class Controller:
         memory.accelerated += 1
         self._running.is_precise = tally.precise
         memory.whole = memory.whole + 1 if done.share == 1 else 0
-        if done.share < 1 or (done.brief and any(seen < whole for seen, whole in tally.work.values())):
+        if done.share < 1:
+            self._running.refined_in = self._lateness.steps
+        elif self._is_plain() and cuts.lag(tally) and not cuts.are_harmless(tally):
+            self._running.may_cut = False
             self._running.refined_in = self._lateness.steps
         self._measure_pull(tally)
         self._status["period_passes"] = passes
@@ -566,7 +578,7 @@ class Controller:
         return replace(
             self._common_plan(),
             barrier=waits,
-            brief=self._may_be_brief(),
+            brief=self._may_be_brief(waits, is_whole=memory.share == 1 and not (anchor or estimated)),
             prompt=not self._quorum.behind,
             anew=waits,
             passes=self._passes(),
@@ -584,11 +596,15 @@ class Controller:
         """The first whole pass takes in what is new, and the next few mostly show convergence."""
         return self._is_plain() and can_estimate(self._problem)
 
-    def _may_be_brief(self) -> bool:
-        """A fit's first step needs a word from every block, but not a whole pass."""
-        is_first = self._settings.method == "elastic" and not self._memory.passes
+    def _may_be_brief(self, waits: bool, *, is_whole: bool) -> bool:
+        """A fit's first step needs a word from every block, but not a whole pass. Later ones make `cuts`."""
         slices, rows = self._problem.shape[self._problem.slice_mode], sorted(self._problem.shape)[-2]
-        return is_first and self._is_plain() and slices >= BRIEF_SLICES_PER_ROW * rows
+        if self._settings.method != "elastic" or not self._is_plain() or slices < BRIEF_SLICES_PER_ROW * rows:
+            return False
+        if waits:
+            return not self._memory.passes
+        is_due = is_whole and self._memory.whole > 0 and is_large(self._problem)
+        return is_due and self._running.may_cut and not self._quorum.behind
 
     def _is_plain(self) -> bool:
         """Whether a period is a pass of EM, for which some of the block's slices can stand."""

@@ -18,7 +18,7 @@ class Quorum:
         """From the latest round."""
         self._excused: set[int] = set()
         """They count toward no quorum until they have been ready once."""
-        self._began_at: float | None = None
+        self.began_at: float | None = None
         self._reached_at: float | None = None
 
     def close_at(self, ready: Collection[int], now: float, work: float = QUORUM_OF_WORK) -> float:
@@ -29,7 +29,7 @@ class Quorum:
         counted = (
             {*range(members)}.difference(self._excused).union(ready) if self._excused else range(members)
         )
-        if self._began_at is None or len(ready) < QUORUM * len(counted):
+        if self.began_at is None or len(ready) < QUORUM * len(counted):
             return math.inf
         if self._reached_at is None:
             if sum(self._work[member] for member in ready) < work * sum(
@@ -39,7 +39,7 @@ class Quorum:
             self._reached_at = now
         if len(self.behind.union(ready)) == members:
             return now
-        return self._reached_at + self._grace * (self._reached_at - self._began_at)
+        return self._reached_at + self._grace * (self._reached_at - self.began_at)
 
     def go_on(self, work: Iterable[float], latest: Collection[int], now: float) -> None:
         """From another's latest round, which had these members."""
@@ -51,7 +51,7 @@ class Quorum:
         self.behind.update(members)
 
     def begin(self, now: float) -> None:
-        self._began_at, self._reached_at = now, None
+        self.began_at, self._reached_at = now, None
 
     def close(self, work: Mapping[int, float], now: float) -> None:
         """Ends a round with these members, who did so much, and begins the next."""

@@ -43,7 +43,12 @@ from elastic_cp.model.training.budget import MANY_SLICES, Budget, is_large
 from elastic_cp.model.training.groups import Groups
 from elastic_cp.model.training.imputation import filled
 from elastic_cp.model.training.momentum import Momentum, extrapolate_positive
-from elastic_cp.model.training.pass_estimates import WORTH, Anchor, has_a_fair_sample, sampled_part
+from elastic_cp.model.training.pass_estimates import (
+    WORTH,
+    Anchor,
+    has_a_fair_sample,
+    sampled_part,
+)
 from elastic_cp.model.training.several_hubs import is_drowned_by_several_modes, misses_light_counts
 from elastic_cp.model.training.touched_rows import LEAST_FLOATS, by_row, has_rest, own_shares
 
@@ -132,6 +137,9 @@ class PoissonReplica:
         """For `tied`: the replica's columns, which outlive an exchange."""
         self._passed_from: list[Array] = []
         """The same, of the latest period that was a whole pass."""
+        self._cut_from: list[Array] = []
+        self._cut_entries = 0
+        """Of the periods since then that were cut short, from the first one's start."""
         self._anchor: Anchor | None = None
         self._sampled_part = sampled_part(problem)
         self._scored: tuple[list[Array], Score] | None = None
@@ -249,9 +257,9 @@ class PoissonReplica:
             counts, looseness, weight = self._run_period(plan, budget, start, own, observed[1:], completed)
         self._unobserved = self._complete_replicated(start, own)
         self._started = self._sampled(start.shared)
-        if budget.done >= len(self._block.values) > 0:
-            self._passed_from = self._started
-        weight *= SHARE_WEIGHT if plan.share < 1 else 1
+        is_cut = plan.brief and not plan.anew and budget.done < entries
+        self._note_progress(budget.done, is_cut)
+        weight *= SHARE_WEIGHT if plan.share < 1 else self._bears_a_cut if is_cut else 1
         spread = _distance(self._started, self._sampled(counts), center.own_sums) + self._noise
         self._make_room()
         proposals, mass = self._propose(plan, start, counts, own, weight)
@@ -270,6 +278,21 @@ class PoissonReplica:
             spread=spread,
             moved=moved,
         )
+
+    def _note_progress(self, entries: int, is_cut: bool) -> None:
+        """Periods that are cut short go on from each other, and so add up to passes."""
+        if not self._cut_entries:
+            self._cut_from = self._started
+        self._cut_entries += entries if is_cut and self._passed_from else 0
+        if entries >= len(self._block.values) > 0:
+            self._passed_from, self._cut_entries = self._started, 0
+        elif self._cut_entries >= len(self._block.values) > 0:
+            self._passed_from, self._cut_entries = self._cut_from, 0
+
+    @property
+    def _bears_a_cut(self) -> bool:
+        """Whether some slices can stand for all, and the held counts have the others."""
+        return bool(self._passed_from) and self._has_a_fair_sample and not self._block.mask
 
     def _make_room(self) -> None:
         """So a period has five copies of its rows: the center, its start, the held counts and two more."""
@@ -578,7 +601,7 @@ class PoissonReplica:
 
         def proposing(counts: list[Array], looseness: float) -> tuple[list[Array], float, float]:
             # A short period saw few slices, and counts for that much less. It is noisy until damped.
-            if budget.passes < 1:
+            if budget.passes < 1 and not (plan.brief and not plan.anew and self._bears_a_cut):
                 looseness = max(looseness, min(1.0, 1 / memory))
             return (
                 completed(counts),

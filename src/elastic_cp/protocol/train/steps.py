@@ -249,12 +249,19 @@ class Steps:
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         if not self._controller.plan.passes:
             self._outbox.put_nowait(self._hurries(()))
-        cut_short = await self._hurry_the_late() if self._controller.plan.brief else set()
+        is_brief = self._controller.plan.brief and self._controller.plan.barrier
+        cut_short, hurried_in = await self._hurry_the_late() if is_brief else set(), -1
         has_rows = False  # Whether the center's private rows have been fitted.
         while self._latest.unfinished or not (self._latest.has_ended or self._is_pausing):
             self._allow_for_stalls()
             wait_s = self._seal_at() - now() if self._arrivals else math.inf
             if wait_s > 0:
+                hurry_s = self._controller.hurry_at(self._arrivals, now()) - now()
+                if hurry_s > 0:
+                    wait_s = min(wait_s, hurry_s)
+                elif hurried_in < self.step:
+                    hurried_in = self.step
+                    self._outbox.put_nowait(self._hurries(self._arrivals))
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
             tally, self._tallies, self._arrivals = Tally.add(self._tallies), [], {}

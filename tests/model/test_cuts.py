@@ -1,0 +1,86 @@
+"""The slowest few blocks end their passes early, and the fit is what whole passes give."""
+
+import functools
+import itertools
+import math
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.control import controller, cuts
+from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.problem import Settings
+from elastic_cp.model.training import poisson
+from tests.model.inprocess import Job, Partitioned
+
+BLOCKS, RIDERS, SHAPE, RANK, POLLS = 40, 48_000, (30, 24), 5, 8
+
+
+@pytest.fixture(autouse=True)
+def _large(monkeypatch):
+    monkeypatch.setattr(controller, "is_large", lambda _: True)
+    monkeypatch.setattr(
+        poisson.PoissonReplica, "_chunk", lambda self, _: len(self._block.values) // POLLS + 1
+    )
+
+
+@functools.cache
+def tensor(with_giants=False):
+    """Each rider follows two of eight overlapping patterns."""
+    random = np.random.default_rng(0)
+    rider = np.repeat(np.arange(RIDERS), 8)
+    pattern = random.integers(8, size=(RIDERS, 2))[rider, random.integers(2, size=len(rider))]
+    cumulative = [random.dirichlet([0.2] * size, 8).cumsum(axis=1)[pattern] for size in SHAPE]
+    places = [(own < random.random((len(rider), 1)) * own[:, -1:]).sum(axis=1) for own in cumulative]
+    coords, counts = np.unique(np.column_stack([rider, *places]), axis=0, return_counts=True)
+    counts = counts * np.where(with_giants & (coords[:, 0] % 200 == 0), 30.0, 1.0)
+    return Partitioned(coords, counts, (RIDERS, *SHAPE), (BLOCKS, 1, 1))
+
+
+class HurriedJob(Job):
+    """Its slow blocks are stopped when the controller says so."""
+
+    cut = 0
+
+    def _train(self, index):
+        replica, pass_s = self.replicas[index], self.entry_s * self.problem.totals.nnz / BLOCKS
+        usual = {block: self.now + pass_s for block in range(BLOCKS) if block not in self.slowdowns}
+        part = (self.controller.hurry_at(usual, self.now) - self.now) / pass_s / self.slowdowns.get(index, 1)
+        polls, train = itertools.count(1), type(replica).train
+        replica.train = lambda plan, factors, _: train(
+            replica, plan, factors, lambda: next(polls) >= part * POLLS
+        )
+        outcome = super()._train(index)
+        self.cut += outcome[3].passes < 1
+        return outcome
+
+
+@functools.cache
+def start(tensor):
+    """Far enough along that all fits come to one optimum."""
+    return Job(tensor, Settings(rank=RANK), entry_s=1e-5, searchers=0).run(10).factors()
+
+
+def fitted(kind, tensor, slowdowns):
+    job = kind(tensor, Settings(rank=RANK), start(tensor), 1e-3, 1e-5, slowdowns, searchers=0)
+    assert job.run().verdict is Verdict.CONVERGED
+    return job
+
+
+def test_two_slow_blocks_hold_up_no_step_and_leave_the_fit_as_it_is():
+    slowdowns = {3: 2.0, 17: 1.6}
+    waiting, hurried = (fitted(kind, tensor(), slowdowns) for kind in (Job, HurriedJob))
+    assert hurried.cut >= hurried.exchanges and hurried.now < 0.85 * waiting.now
+    assert hurried.fit() == pytest.approx(waiting.fit(), rel=3e-4)
+
+
+@pytest.mark.parametrize(("with_giants", "slowdown"), [(False, 6.0), (True, 2.0)])
+def test_cuts_end_once_they_would_hold_the_center_back_or_miss_busy_slices(with_giants, slowdown):
+    hurried = fitted(HurriedJob, tensor(with_giants), {3: slowdown})
+    assert hurried.cut == 1
+    assert hurried.fit() == pytest.approx(fitted(Job, tensor(with_giants), {3: slowdown}).fit(), rel=1e-3)
+
+
+def test_nobody_is_hurried_until_nine_in_ten_are_ready():
+    assert cuts.due_at([1.0] * 17, 20, 0.0) == cuts.due_at([1.0] * 8, 9, 0.0) == math.inf
+    assert cuts.due_at([1.0] * 17 + [2.0, 2.1], 20, 0.0) == pytest.approx(2.2)
