@@ -1,6 +1,6 @@
 """What cutting the slowest passes short does to a fit and to its verdict. See journal/the-slowest-machines.md.
 
-    python experiments/cut_passes.py KIND SEED
+python experiments/cut_passes.py KIND SEED
 """
 
 import sys
@@ -60,4 +60,10 @@ for kind in (Job, Hurried):
     sums = [rows.sum(axis=0) for rows in factors]
     gains = audit.audit(drawn, Model(np.prod(sums, axis=0), list(map(np.divide, factors, sums))))
     figures = job.verdict.name, round(job.exchanges, 1), round(job.now, 1), getattr(job, "cut", 0)
-    print(*sys.argv[1:], kind.__name__, *figures, f"{job.fit():.6f}", *(f"{100 * g:.3f}%" for g in gains.values()))
+    print(
+        *sys.argv[1:],
+        kind.__name__,
+        *figures,
+        f"{job.fit():.6f}",
+        *(f"{100 * g:.3f}%" for g in gains.values()),
+    )

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.client.api.job import look_at, status_of
-from elastic_cp.protocol.access.export_files import keep_connected
+from elastic_cp.protocol.access.greetings import Greeter
 from elastic_cp.protocol.core import tree, tree_calls
 from elastic_cp.protocol.nodes.branch import Branch
 from tests.simulation import users
@@ -251,12 +251,12 @@ async def test_a_waiting_client_connects_to_every_node_and_hears_of_the_end_at_o
             greeted.add(happening.place)
 
     world.watchers.append(note)
-    connecting = asyncio.create_task(keep_connected(world.control))
+    connecting = asyncio.create_task((greeter := Greeter(world.control)).run())
     ending = asyncio.ensure_future(world.when(written(lambda record: record.ended)))
     ending.add_done_callback(lambda _: ended_at.append(world.now))
     ended_at = []
     record = None
     while not (record := (await look_at(world.control, job, record))[0]).ended:
-        pass
+        greeter.heed(record)
     connecting.cancel()
     assert len(greeted) == MACHINES and world.now - ended_at[0] < 1

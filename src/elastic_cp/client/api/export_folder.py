@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
@@ -147,9 +146,7 @@ def _compared(
 def write_part(path: Path, data: memoryview) -> None:
     """In place, since a failed export is thrown away whole. A file that is there is a node's, and whole."""
     with contextlib.suppress(FileExistsError), path.open("xb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
+        shard_renderer.write_out(file, data)
 
 
 def history_of(record: JobRecord) -> list[SavedVersion]:

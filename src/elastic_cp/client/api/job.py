@@ -28,7 +28,7 @@ from elastic_cp.protocol.access import job_trace, sights
 from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
 from elastic_cp.protocol.access.early_export import Abandoned, EarlyExport, Previewed, watch_for_a_preview
 from elastic_cp.protocol.access.export_files import export as export_files
-from elastic_cp.protocol.access.export_files import keep_connected
+from elastic_cp.protocol.access.greetings import Greeter
 from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
 from elastic_cp.protocol.access.leader_link import LEAST_TIMEOUT_S
 from elastic_cp.protocol.access.overview import unended_jobs
@@ -197,8 +197,12 @@ class Job:
         """`wait`, then `export`. This is sooner, since it works on the export while it waits."""
         with objects.patience(stall_timeout):
             check_destination(out, overwrite)
-        describer = Describer(self._control, several(omit), stall_timeout)
+        describer, greeter = Describer(self._control, several(omit), stall_timeout), Greeter(self._control)
         export = partial(self._export, out, None, describer, overwrite, stall_timeout, began, on_status)
+
+        def prepare(record: JobRecord) -> None:
+            describer.heed(record)
+            greeter.heed(record)
 
         def wait(heed: Callable[[JobRecord], None], *, until_previewed: bool = False) -> Status:
             status = self._wait(stall_timeout, on_status, heed, until_previewed=until_previewed)
@@ -207,8 +211,8 @@ class Job:
 
         with self._bridge.meanwhile(describer.until_cancelled()):
             try:
-                with self._bridge.meanwhile(keep_connected(self._control)):
-                    ended = wait(describer.heed, until_previewed=True)
+                with self._bridge.meanwhile(greeter.run()):
+                    ended = wait(prepare, until_previewed=True)
             except Previewed as news:
                 early = news.export
             else:

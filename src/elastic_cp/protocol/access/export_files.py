@@ -21,8 +21,6 @@ from elastic_cp.protocol.access.label_files import with_lists, with_quotes
 from elastic_cp.protocol.access.parts import Files, Parts
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.access.render_plan import balanced
-from elastic_cp.protocol.core import placement
-from elastic_cp.protocol.core.peers import Greet, ask
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import (
     RENEW_HOLD_S,
@@ -40,9 +38,6 @@ from elastic_cp.protocol.storage.inventory import Inventory
 
 SHARDS_AT_ONCE = 128
 LAST_SHARE, LEAST_LATE_S = 1 / 4, 0.25
-GREETINGS_AT_ONCE = 16
-GREET_EVERY_S = 45.0
-"""Well within the time after which an idle connection is closed."""
 
 
 @dataclass(frozen=True)
@@ -160,21 +155,6 @@ def basis_of(record: JobRecord) -> object:
         warm and replace(warm, rows=warm.rows.unplaced()),
         record.lists and record.lists.unplaced(),
     )
-
-
-async def keep_connected(control: Control) -> None:
-    """Opens a connection to every node for an export to come, since hundreds of handshakes take seconds."""
-    turns = asyncio.Semaphore(GREETINGS_AT_ONCE)
-
-    async def greet(member: Member) -> None:
-        async with turns:
-            await ask(control.network, member.address, Greet(), INVENTORY_TIMEOUT_S)
-
-    while True:
-        with contextlib.suppress(LedgerUnavailable):
-            if not placement.share_a_host(alive := await control.alive()):
-                await every(map(greet, alive))
-        await asyncio.sleep(GREET_EVERY_S)
 
 
 class _Rendering:

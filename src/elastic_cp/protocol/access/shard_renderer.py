@@ -3,8 +3,10 @@
 import contextlib
 import os
 import secrets
+import sys
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -25,6 +27,7 @@ from elastic_cp.tensor.labelling.dictionary import Dictionary
 
 UNFINISHED = "unfinished"
 RESULT = "result"
+UNCACHED_BYTES = 2 << 20
 FIRST_PATIENCE_S = 30.0
 """For the client's folder, which may be on a dead mount. Then files go to the client instead."""
 
@@ -120,7 +123,18 @@ def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
     with unfinished.open("xb") as file:
         with contextlib.suppress(OSError):  # Some drives have no modes.
             os.fchmod(file.fileno(), target.parent.stat().st_mode & 0o666)  # By the client's umask.
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
+        write_out(file, data)
     unfinished.replace(target)
+
+
+def write_out(file: BinaryIO, data: bytes | memoryview) -> None:
+    """Durably. A large part then leaves the page cache, so that the next one takes its pages.
+
+    A virtual machine's fresh pages took 8 s a gigabyte, on the cores that its network needed.
+    """
+    file.write(data)
+    file.flush()
+    os.fsync(file.fileno())
+    if len(data) >= UNCACHED_BYTES and sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
