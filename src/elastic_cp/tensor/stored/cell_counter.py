@@ -8,7 +8,6 @@ import numpy as np
 from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
-from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Mode
@@ -22,7 +21,8 @@ def columns_of_cells(question: Question, modes: Sequence[Mode]) -> dict[str, int
     schema, columns = question.schema, {}
     dated = schema.dated_mode and question.column_of(schema.dated_mode)
     for mode in modes:
-        if (column := question.column_of(mode)) is None or (mode.time_part and column != dated):
+        column, *second = question.columns_of(mode)
+        if column is None or second or (mode.time_part and column != dated):
             return None
         columns[axis_of(mode)] = column
     return None if schema.value or len(set(columns.values())) < len(columns) else columns
@@ -38,6 +38,8 @@ class CellCounter:
             listed = window.lists[column].take(codes := codes[codes != LEFT_OUT])
             if axis == QUARTERS:
                 listed = Labels(first_quarters(listed.values, modes))
+            else:
+                listed = window.question.labels_of(next(own for own in modes if axis_of(own) == axis), listed)
             places[column] = np.zeros(len(window.lists[column]) + 1, np.int64)
             labels[axis], places[column][codes] = listed.in_hash_order()
             if axis == QUARTERS:  # So that a week's cells lie together.
@@ -53,17 +55,6 @@ class CellCounter:
         }
         self._low_bytes: Array | None = None
         self._carries: list[Array] = []
-
-    @property
-    def needs_heads(self) -> bool:
-        """Whether the long column's labels may leave rows out, or are counted for a filter."""
-        question = self._window.question
-        is_a_mode = None in map(question.column_of, question.schema.modes)
-        return (
-            is_a_mode
-            or None in question.sifted
-            or any(map(filtered_users.is_counted, question.options.where))
-        )
 
     def add(self, file: int, cuts: Iterable[Cut]) -> None:
         if self._low_bytes is None:
