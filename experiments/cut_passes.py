@@ -1,17 +1,13 @@
-"""What cutting the slowest passes short does to a fit and to its verdict. See journal/the-slowest-machines.md.
+"""What cutting the slowest passes short does to a fit. See journal/the-slowest-machines.md.
 
 python experiments/cut_passes.py KIND SEED
 """
 
 import sys
-from pathlib import Path
 from types import SimpleNamespace
 
-import numpy as np
-
-sys.path[:0] = [str(Path(__file__).parents[1] / each) for each in ("", "benchmarks")]
-
 import audit
+import numpy as np
 from peer_scoring import Model
 
 from elastic_cp.model.control import controller
