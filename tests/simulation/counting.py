@@ -45,6 +45,8 @@ FIRST_SERIAL = 1
 NULL_LOSS = 2.0**50
 GATHER_S = 0.02
 BARRIER_EVERY = 5
+CUTS = False
+"""Whether late blocks are told to cut every other period short."""
 ERRATIC = -1.0
 NO_HISTORY = History(ProgressEstimate(0.0, 0.0), [], 0, 0, *[0.0] * 5)
 
@@ -255,7 +257,7 @@ class Controller:
             barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
             self.plan = Plan(
                 barrier=barrier,
-                brief=not (barrier or self._late) and full and self._steps % 3 == 1,
+                brief=not (barrier or self._late) and full and CUTS and self._steps % 2 == 1,
                 prompt=self._steps % 4 == 3,
                 passes=0.5 if self._steps % 7 > 3 else 1.0,
             )
