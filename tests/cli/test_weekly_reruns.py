@@ -8,7 +8,7 @@ import subprocess
 import pyarrow.parquet as pq
 
 from tests.cli.running import COMMAND, run, run_json, taps, with_outage
-from tests.cli.test_docs import blocks, desk  # noqa: F401
+from tests.cli.test_docs import DOCS, desk  # noqa: F401
 
 SUNDAYS = {"week-1": "2025-03-23", "week-2": "2025-03-30"}
 
@@ -23,7 +23,7 @@ def test_a_second_run_starts_from_the_week_before_and_a_bad_one_changes_nothing(
 
     run("cluster", "up", "team", "--nodes", 2)
     (desk / "results").mkdir()
-    (script,) = blocks("datasets.md", "sh")
+    script = (DOCS.parent / "deploy/weekly-fit").read_text()
     settings = {"ELASTIC_CP_CLUSTER": str(desk / "team"), "TAPS": str(desk / "taps"), "RANK": "3"}
     settings["WEEKS"] = "2"
     pq.write_table(taps(3).rename_columns({"tapped_at": "time"}), desk / "taps/week-3.parquet")

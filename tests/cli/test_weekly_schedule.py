@@ -1,4 +1,4 @@
-"""The manual's weekly schedule as it is printed, from an untidy feed's raw files to its reports."""
+"""The weekly schedule in `deploy/`, from an untidy feed's raw files to its reports."""
 
 import json
 import os
@@ -11,8 +11,9 @@ from datetime import date, timedelta
 
 from tests.cli.dataset_support import write
 from tests.cli.running import COMMAND, run, run_json, taps
-from tests.cli.test_docs import DOCS, blocks, desk  # noqa: F401
+from tests.cli.test_docs import DOCS, desk  # noqa: F401
 
+DEPLOY = DOCS.parent / "deploy"
 MONDAY, WEEKS, RUNS = date(2025, 3, 3), 2, 4
 
 
@@ -34,8 +35,8 @@ def daily_files():
 
 
 def test_each_week_has_exactly_the_last_row_of_each_tap(desk):  # noqa: F811
-    (script,) = blocks("datasets.md", "sh")
-    (words,) = re.findall('Environment="ADD_OPTIONS=(.*)"', (DOCS / "datasets.md").read_text())
+    script = (DEPLOY / "weekly-fit").read_text()
+    (words,) = re.findall('Environment="ADD_OPTIONS=(.*)"', (DEPLOY / "elastic-cp-weekly.service").read_text())
     settings = {"ELASTIC_CP_CLUSTER": str(desk / "team"), "TAPS": str(desk / "feed"), "ADD_OPTIONS": words}
     settings |= {"WEEKS": str(WEEKS), "RANK": "3"}
     run("cluster", "up", "team", "--nodes", 2)
