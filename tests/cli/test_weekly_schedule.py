@@ -36,7 +36,9 @@ def daily_files():
 
 def test_each_week_has_exactly_the_last_row_of_each_tap(desk):  # noqa: F811
     script = (DEPLOY / "weekly-fit").read_text()
-    (words,) = re.findall('Environment="ADD_OPTIONS=(.*)"', (DEPLOY / "elastic-cp-weekly.service").read_text())
+    (words,) = re.findall(
+        'Environment="ADD_OPTIONS=(.*)"', (DEPLOY / "elastic-cp-weekly.service").read_text()
+    )
     settings = {"ELASTIC_CP_CLUSTER": str(desk / "team"), "TAPS": str(desk / "feed"), "ADD_OPTIONS": words}
     settings |= {"WEEKS": str(WEEKS), "RANK": "3"}
     run("cluster", "up", "team", "--nodes", 2)
