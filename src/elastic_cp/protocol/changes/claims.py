@@ -110,7 +110,10 @@ async def await_third_copies(view: View, folder: str) -> None:
     await first(view.down.enter_all(addresses, AwaitCopies((folder,)), answered), lose_patience())
 
 
-async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
+async def commit(
+    view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed, go: asyncio.Event | None = None
+) -> None:
+    """All that can be is done before the word to `go`."""
     if new.options is not claimed.options and label_files.has_labels(new.options):
         new = await lists.saved(view, claimed, new)
     earlier = {each.name for each in claimed.current_files()}
@@ -118,6 +121,10 @@ async def commit(view: View, claimed: DatasetRecord, new: DatasetRecord, changed
         view, {each.name: each.stored for each in new.current_files() if each.name not in earlier}
     )
     await saved.secure()
+    if go:
+        await go.wait()
+        if not saved.are_saved():
+            await saved.secure()
     new = replace(new.with_holders(saved.with_more_holders()), retired=new.retired)
 
     def change(dataset: DatasetRecord) -> DatasetRecord:

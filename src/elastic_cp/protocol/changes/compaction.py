@@ -1,5 +1,6 @@
 """Which of a dataset's files an add merges, so that a week has few however often rows were added to it."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
@@ -25,8 +26,13 @@ def due(files: Sequence[TileFile]) -> Iterator[TileFile]:
     by_week = defaultdict(list)
     for file in sorted(filter(_may_gain, files), key=lambda file: file.rows):
         by_week[week_of(file.first_day)].append(file)
-    for own in by_week.values():
+    for own in filter(_overlap, by_week.values()):
         yield from _due_in_a_week(own)
+
+
+def _overlap(files: Sequence[TileFile]) -> bool:
+    ends = sorted((file.low, file.high) for file in files)
+    return any(low < high for (_, high), (low, _) in itertools.pairwise(ends))
 
 
 def _may_gain(file: TileFile) -> bool:

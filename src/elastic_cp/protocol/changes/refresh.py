@@ -95,8 +95,7 @@ class Refresh:
         assert saved.keys() >= own.unsaved.keys()
         own.saved.set()
         await claims.await_third_copies(view, claimed.claim_folder)
-        await own.loaded.wait()
-        await claims.commit(view, claimed, new.with_holders(saved), changed)
+        await claims.commit(view, claimed, new.with_holders(saved), changed, own.loaded)
 
     async def _confirm(self, dataset: DatasetRecord, changed: Changed) -> None:
         writer = self._writer

@@ -99,7 +99,7 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defa
         )
 
     def named(self) -> list[Named]:
-        return [self.file, *filter(None, [self.cancelled])]
+        return [self.file, self.cancelled] if self.cancelled else [self.file]
 
 
 class Retired(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -368,7 +368,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return [*self.tile_files, *self.lost_files]
 
     def current_files(self) -> list[Named]:
-        return [*self.note_files(), *(named for each in self.ranged_files() for named in each.named())]
+        return self.note_files() + [named for each in self.ranged_files() for named in each.named()]
 
     def files(self) -> dict[str, Stored]:
         """Every file that the record keeps, by name."""

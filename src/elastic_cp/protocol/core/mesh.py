@@ -37,11 +37,11 @@ class Mesh(msgspec.Struct, frozen=True, dict=True):
         return math.ceil(len(self.places) / self.width)
 
     @functools.cached_property
-    def _indices(self) -> dict[str | None, int]:
-        return dict(zip(self.places, range(len(self.places)), strict=True))
+    def _places(self) -> dict[str | None, Place]:
+        return {node: Place(*divmod(index, self.width)) for index, node in enumerate(self.places)}
 
     def __contains__(self, node: str) -> bool:
-        return node in self._indices
+        return node in self._places
 
     def at(self, row: int, column: int) -> str | None:
         index = row * self.width + column
@@ -49,8 +49,9 @@ class Mesh(msgspec.Struct, frozen=True, dict=True):
 
     def place(self, node: str) -> Place:
         """A node outside the mesh borrows a place, whose peers it then uses."""
-        index = self._indices[node] if node in self._indices else zlib.crc32(node.encode())
-        return Place(*divmod(index % max(1, len(self.places)), self.width))
+        if own := self._places.get(node):
+            return own
+        return Place(*divmod(zlib.crc32(node.encode()) % max(1, len(self.places)), self.width))
 
     def row(self, row: int) -> list[str]:
         return [node for node in self.places[row * self.width : (row + 1) * self.width] if node]
@@ -69,7 +70,7 @@ class Mesh(msgspec.Struct, frozen=True, dict=True):
         The way leads along the source's column and then the destination's row. If that corner is a gap or
         is shunned, it takes the other corner, and if both are, it goes directly.
         """
-        if destination not in self._indices:
+        if destination not in self._places:
             return destination
         start, end = self.place(source), self.place(destination)
         if start.row == end.row or start.column == end.column:

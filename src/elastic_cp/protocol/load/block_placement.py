@@ -9,14 +9,13 @@ Rules:
   ample room. Else the job waits for it, and fills no further disks.
 """
 
-import functools
 import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Member
@@ -46,12 +45,6 @@ def spillable_bytes(blocks: Sequence[needs.Memory], *, is_loaded: bool) -> int:
 
 def least_bytes(nodes: Sequence[Sequence[needs.Memory]], has_bytes: int, *, in_turn: bool) -> int:
     """The peak of a host's nodes if they spill all they can. `in_turn`: each builds one block at a time."""
-    return _least_bytes(tuple(map(tuple, nodes)), has_bytes, in_turn)
-
-
-@functools.lru_cache(maxsize=1024)
-def _least_bytes(nodes: tuple[tuple[needs.Memory, ...], ...], has_bytes: int, in_turn: bool) -> int:
-    """Before a load all blocks have one estimate, and so hundreds of hosts have one answer."""
 
     def of(blocks: Sequence[needs.Memory]) -> list[needs.Memory]:
         least = sorted((each.least() for each in blocks), key=lambda each: -each.building)
@@ -86,6 +79,8 @@ def best(view: View, by_block: Sequence[needs.Memory]) -> list[Member]:
     """Each block's node. They stay as they are placed if no placing fits."""
     if not by_block:  # The oldest stored layouts do not say what their blocks need.
         return view.blocks
+    if _is_ample(view, by_block, max(Counter(view.blocks).values())):
+        return view.blocks
     for spares_disks in (True, False):
         hosts = _Hosts(view, by_block, spares_disks=spares_disks)
         if placed := hosts.moved(view.blocks) or hosts.afresh():
@@ -97,7 +92,17 @@ def has_no_room(view: View, count: int) -> bool:
     """Whether so many blocks are known to fit in no placing."""
     if (by_block := _lessons(view).needs.get(count)) is None:
         return False
-    return _Hosts(view, by_block, spares_disks=True).afresh() is None
+    is_ample = _is_ample(view, by_block, math.ceil(count / len(view.workers)))
+    return not is_ample and _Hosts(view, by_block, spares_disks=True).afresh() is None
+
+
+def _is_ample(view: View, by_block: Sequence[needs.Memory], a_node: int) -> bool:
+    """Whether all nodes have the memory for so many of the largest. It spares a whole placing."""
+    largest = needs.Memory(*map(max, zip(*map(astuple, by_block), strict=True)))
+    nodes = Counter(node.host for node in view.members)
+    kinds = {(nodes[host], has) for host, has in host_memory(view).items()}
+    fit = (needs.host_bytes([[largest] * a_node] * count, has) <= has for count, has in kinds)
+    return not _lessons(view).failed_spills and all(fit)
 
 
 def is_given_up(view: View, count: int) -> bool:

@@ -83,7 +83,7 @@ class Root:
                 self._probe_the_doubtful()
                 await asyncio.sleep(TICK_S)
                 members.tick(now())
-                self.vanishings.tick()
+                self.vanishings.tick(self.tree)
                 members.mend_cuts(self._lease.leader)
                 self._place_nodes()
         finally:

@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from elastic_cp.protocol.core import homes
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Member
@@ -84,9 +86,19 @@ async def located_by_range(
     view: View, files: Iterable[TileFile], count: int, wanted: Iterable[int] | None = None, size: int = 1
 ) -> list[tuple[LocatedTiles, ...]]:
     """For all groups, or the `wanted` ones. A year's files would hold up the leader for seconds."""
+    by_holders: dict[tuple[Member, ...], Located] = {}
+
+    @functools.cache
+    def located(own: TileFile) -> LocatedTiles:
+        """Few files differ in their holders."""
+        like = by_holders.get(holders := tuple(view.inventory.of(own.file.name)))
+        if like is None or own.cancelled:
+            by_holders[holders] = (whole := locate_tiles(view, own)).file
+            return whole
+        return LocatedTiles(own, replace(like, name=own.file.name, checksum=own.file.stored.checksum), None)
 
     def find_all() -> list[tuple[LocatedTiles, ...]]:
-        found, located = by_range(files, count, size), functools.cache(functools.partial(locate_tiles, view))
+        found = by_range(files, count, size)
         return [tuple(map(located, found[at])) for at in (range(len(found)) if wanted is None else wanted)]
 
     return await view.cluster.host.threads.quick(find_all)

@@ -155,7 +155,8 @@ async def pinned(view: View) -> Inputs:
     await complete_options(view, options, dataset.options)
     share = await size_estimate.kept_share(view, dataset, found, lambda: located(view, found))
     read = found.dataset and replace(found.dataset, epoch=pin.epoch)
-    return as_inputs(view, size_estimate.scaled(found.sources, share), found.schema, read)
+    sources = found.sources if share >= 1 else size_estimate.scaled(found.sources, share)
+    return as_inputs(view, sources, found.schema, read)
 
 
 async def with_lists(view: View, dataset: DatasetRecord) -> DatasetRecord:

@@ -4,6 +4,9 @@ A layer is one part of one mode. Layers that the same blocks touch form a group,
 shards. Shards are ranges of the labels' hashes, so a layer's rows are in hash order however it is sharded.
 """
 
+import bisect
+import functools
+import itertools
 import math
 import sys
 from collections.abc import Collection, Iterator, Sequence
@@ -82,7 +85,7 @@ class Grid(msgspec.Struct, frozen=True):
         return parts
 
 
-class Sharding(msgspec.Struct, frozen=True):
+class Sharding(msgspec.Struct, frozen=True, dict=True):
     """The shards of the unsplit modes come first, then those of the split modes by mode and part."""
 
     counts: tuple[int, ...]
@@ -92,7 +95,7 @@ class Sharding(msgspec.Struct, frozen=True):
 
     @property
     def count(self) -> int:
-        return self._first_split_shard(len(self.counts))
+        return self._firsts[-1]
 
     def modes_of(self, shard: int) -> tuple[int, ...]:
         mode = self._split_mode_of(shard)
@@ -102,7 +105,7 @@ class Sharding(msgspec.Struct, frozen=True):
         """The part of `mode`, one of the shard's modes, that the shard holds rows of."""
         if self.counts[mode] == 1:
             return 0
-        return (shard - self._first_split_shard(mode)) // self.per_layer[mode]
+        return (shard - self._firsts[mode]) // self.per_layer[mode]
 
     def blocks_of(self, shard: int) -> Sequence[int]:
         """Ascending."""
@@ -121,7 +124,7 @@ class Sharding(msgspec.Struct, frozen=True):
     def layer_shards(self, block: int, mode: int) -> range:
         """The shards whose rows, one after another, make the block's layer of a mode."""
         part = block // math.prod(self.counts[mode + 1 :]) % self.counts[mode]
-        first = 0 if self.counts[mode] == 1 else self._first_split_shard(mode) + part * self.per_layer[mode]
+        first = 0 if self.counts[mode] == 1 else self._firsts[mode] + part * self.per_layer[mode]
         return range(first, first + self.per_layer[mode])
 
     def is_private(self, shard: int) -> bool:
@@ -135,20 +138,20 @@ class Sharding(msgspec.Struct, frozen=True):
 
     def place_of(self, shard: int, mode: int) -> int:
         """Which of its layer's shards this is, counting from 0."""
-        first = 0 if self.counts[mode] == 1 else self._first_split_shard(mode)
+        first = 0 if self.counts[mode] == 1 else self._firsts[mode]
         return (shard - first) % self.per_layer[mode]
 
-    def _first_split_shard(self, mode: int) -> int:
+    @functools.cached_property
+    def _firsts(self) -> list[int]:
+        """By mode, where its shards would begin if it is split; and last their number."""
         unsplit = self.per_layer[self.counts.index(1)] if 1 in self.counts else 0
-        return unsplit + sum(self.counts[m] * self.per_layer[m] for m in range(mode) if self.counts[m] > 1)
+        own = (count * each * (count > 1) for count, each in zip(self.counts, self.per_layer, strict=True))
+        return list(itertools.accumulate(own, initial=unsplit))
 
     def _split_mode_of(self, shard: int) -> int | None:
-        if 0 <= shard < self._first_split_shard(0):
-            return None
-        for mode in range(len(self.counts)):
-            if 0 <= shard < self._first_split_shard(mode + 1):
-                return mode
-        raise IndexError(f"there is no shard {shard}")
+        if not 0 <= shard < self.count:
+            raise IndexError(f"there is no shard {shard}")
+        return None if shard < self._firsts[0] else bisect.bisect(self._firsts, shard) - 1
 
 
 def plan_shards(

@@ -30,6 +30,8 @@ from elastic_cp.tensor.source import BY_ADD, InputFile, InputOptions
 
 def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
     """The stored files as an add has found them."""
+    if plan == Recognized(again=plan.again):
+        return tuple(added)
     moves = dict(plan.moves)
 
     def now(at: int, own: Added) -> Added:
