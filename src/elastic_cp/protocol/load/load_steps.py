@@ -103,7 +103,7 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
     await refuse_two_spellings(view, inputs.schema, seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries, masked.dark_cells)
     problem = replace(problem, is_masked=masked.mask is not None)
-    memory = tuple(needs.block_memory(block.extent, grid, spec.settings) for block in built)
+    memory = tuple(needs.block_memory(block.extent.under(problem), grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measure = m.MeasureBaseline(view.epoch, problem, masked.unobserved)
     senders = (*view.owners, *view.blocks) if writer.deferral.lasts else ()  # Or third copies cost a write.
