@@ -79,7 +79,8 @@ class Speeds:
         if len({node.machine for node in latest}) >= LEAST_MACHINES:
             for machine, share in shares(speeds, latest).items():
                 self.latest[machine] = share
-                self.usual[machine] = KEPT_WEIGHT * self.usual.get(machine, 1.0) + (1 - KEPT_WEIGHT) * share
+                earlier = self.usual.get(machine, share)
+                self.usual[machine] = KEPT_WEIGHT * earlier + (1 - KEPT_WEIGHT) * share
                 self._lagged_at[machine] = now if share < SLOW_SHARE else -math.inf
 
     def lags(self, machine: str, now: float) -> bool:
