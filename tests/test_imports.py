@@ -101,9 +101,22 @@ def test_the_protocol_has_no_sockets_threads_or_database_of_its_own():
         ("cluster.local cluster.ledger.etcd_ledger", "numpy aiohttp"),
         ("client.api.whole_fit", "numpy"),
         ("cli", "numpy"),
+        ("cli.jobs client.api.observer", "elastic_cp.client.api.job pyarrow.compute pyarrow.parquet"),
+        (
+            "cli.refresh_command client.api.cluster",
+            "elastic_cp.client.api.exporter elastic_cp.protocol.epochs.view elastic_cp.model.kernel",
+        ),
         ("__main__", "asyncio msgspec typer"),
     ],
-    ids=["a node", "starting a cluster", "starting a fit", "the command", "its entry"],
+    ids=[
+        "a node",
+        "starting a cluster",
+        "starting a fit",
+        "the command",
+        "looking",
+        "submitting",
+        "its entry",
+    ],
 )
 def test_what_must_start_quickly_imports_nothing_that_it_does_not_need(modules, spared):
     names = [f"elastic_cp.{module}" for module in modules.split()]

@@ -8,10 +8,15 @@ import sys
 from elastic_cp.cluster.processes import parent_process
 from elastic_cp.errors import IS_ONLY_THE_CLIENT
 
+_WAITING_FOR_NODES = {
+    *("fit", "submit", "refresh", "dataset", "assign", "anomalies", "changes", "inspect", "verify"),
+    *("status", "jobs", "machines", "versions", "logs", "wait", "export", "cancel", "delete"),
+}
+
 
 def main() -> None:
     # A wrong guess costs only time.
-    if {*sys.argv[1:2]} & {"fit", "refresh", "dataset", "assign", "anomalies", "inspect", "verify"}:
+    if {*sys.argv[1:2]} & _WAITING_FOR_NODES:
         gc.set_threshold(100_000)  # Imports make many objects, and no garbage.
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Idle threads would spin on the nodes' cores.
     needs_nodes = sys.argv[1:2] == ["fit"] and not any(each.startswith("--cluster") for each in sys.argv)

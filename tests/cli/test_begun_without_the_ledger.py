@@ -51,7 +51,7 @@ def test_the_stall_says_what_failed_and_what_the_hosts_wait_for(command, cluster
 
     asked = []
     monkeypatch.setattr(SqliteLedger, "read", refuse)
-    monkeypatch.setattr("elastic_cp.client.api.cluster._why_waiting", advise)
+    monkeypatch.setattr("elastic_cp.client.api.observer._why_waiting", advise)
     # The time runs out once there has been a chance to ask, or else after a while.
     has_run_out = property(lambda patience: len(asked) > 1 or patience.waited_s > 20)
     monkeypatch.setattr(Patience, "has_run_out", has_run_out)

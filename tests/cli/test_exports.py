@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp import ElasticError, InputError, Stalled, assign
-from elastic_cp.client.api import description
+from elastic_cp.client.api import description, exporter
 from elastic_cp.client.api import job as job_module
 from elastic_cp.protocol.access.file_download import ExportStalled
 from elastic_cp.protocol.core.ports import Unreachable
@@ -64,7 +64,7 @@ def test_labels_that_are_left_out_are_not_kept_from_the_earlier_result(cluster, 
 
 
 def test_an_export_that_is_overtaken_does_not_answer_with_the_other_job(cold, warm, tmp_path, monkeypatch):
-    staged = job_module.staged
+    staged = exporter.staged
 
     class Overtaken:
         def __init__(self, *given):
@@ -78,7 +78,7 @@ def test_an_export_that_is_overtaken_does_not_answer_with_the_other_job(cold, wa
             monkeypatch.undo()
             warm.export(tmp_path / "out", overwrite=True)
 
-    monkeypatch.setattr(job_module, "staged", Overtaken)
+    monkeypatch.setattr(exporter, "staged", Overtaken)
     with pytest.raises(ElasticError, match="another export has replaced it"):
         cold[0].export(tmp_path / "out")
 

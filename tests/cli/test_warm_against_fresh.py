@@ -83,7 +83,7 @@ def test_where_another_mode_has_become_the_longest(cluster, tmp_path, loss):
 def test_patterns_keep_their_numbers_on_new_weeks(
     cluster, tmp_path, monkeypatch, loss, name, fares, most_slices
 ):
-    monkeypatch.setattr("elastic_cp.protocol.access.component_order.MOST_SLICES", most_slices)
+    monkeypatch.setattr("elastic_cp.model.search.component_numbers.MOST_SLICES", most_slices)
     before, after = (table(loss, 0, first, 26, fares=fares) for first in (0, 26))
     before[name], after[name] = before.pop("station"), after.pop("station")
     modes = [name, "day", *["fare"] * bool(fares)]

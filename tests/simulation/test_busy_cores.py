@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.client.api.job import look_at
+from elastic_cp.client.api.statuses import look_at
 from elastic_cp.protocol.nodes.busy_cores import LONGEST_EXCUSE_S
 from tests.simulation.checkers import Violation
 from tests.simulation.scenarios import followers, play, stalled, training

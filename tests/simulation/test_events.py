@@ -2,7 +2,7 @@
 
 import asyncio
 
-from elastic_cp.client.api.export_folder import events_of
+from elastic_cp.client.api.history import events_of
 from tests.simulation import users
 from tests.simulation.scenarios import finished, role, scenario, training, written
 

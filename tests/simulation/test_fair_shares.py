@@ -7,7 +7,7 @@ from datetime import date
 
 import pytest
 
-from elastic_cp.client.api.job import status_of
+from elastic_cp.client.api.statuses import status_of
 from elastic_cp.protocol.core.ports import Party
 from elastic_cp.protocol.epochs import allocation, fairness
 from tests.simulation import test_datasets, users

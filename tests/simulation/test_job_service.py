@@ -7,7 +7,7 @@ from collections import Counter
 
 import pytest
 
-from elastic_cp.client.api.job import look_at
+from elastic_cp.client.api.statuses import look_at
 from elastic_cp.errors import Busy
 from elastic_cp.protocol.access import control
 from elastic_cp.protocol.access.control import Control

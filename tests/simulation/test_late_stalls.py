@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.client.api.job import look_at
+from elastic_cp.client.api.statuses import look_at
 from elastic_cp.protocol.core import registry
 from elastic_cp.protocol.core.records import Inputs
 from tests.simulation import users

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from elastic_cp.client.api.job import look_at
+from elastic_cp.client.api.statuses import look_at
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import Allocation

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from elastic_cp.client.api.job import status_of
+from elastic_cp.client.api.statuses import status_of
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, request, scenario, training
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.client.api.job import look_at
+from elastic_cp.client.api.statuses import look_at
 from tests.simulation import users
 from tests.simulation.scenarios import finished, play, training
 from tests.simulation.world import World

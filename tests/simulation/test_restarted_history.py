@@ -1,7 +1,7 @@
 """A restart keeps the history for its numbering, and clients report none of it."""
 
-from elastic_cp.client.api.export_folder import history_of
-from elastic_cp.client.api.job import status_of
+from elastic_cp.client.api.history import history_of
+from elastic_cp.client.api.statuses import status_of
 from tests.simulation.scenarios import finished, scenario, training
 
 

@@ -6,7 +6,7 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.client.api.job import status_of
+from elastic_cp.client.api.statuses import status_of
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.jobs.coordinator import Coordinator
 from elastic_cp.protocol.jobs.messages import ListNodes

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from elastic_cp.client.api.job import look_at, status_of
+from elastic_cp.client.api.statuses import look_at, status_of
 from elastic_cp.protocol.train import lost_versions
 from tests.simulation import users
 from tests.simulation.scenarios import (

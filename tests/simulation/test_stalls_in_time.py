@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from elastic_cp import Cluster
-from elastic_cp.client.api.job import look_at
+from elastic_cp.client.api.statuses import look_at
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.core.tasks import first

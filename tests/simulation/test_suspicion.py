@@ -5,7 +5,7 @@ from collections import defaultdict
 
 import pytest
 
-from elastic_cp.client.api.job import status_of
+from elastic_cp.client.api.statuses import status_of
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage.messages import Scrub

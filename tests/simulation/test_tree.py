@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.client.api.job import look_at, status_of
+from elastic_cp.client.api.statuses import look_at, status_of
 from elastic_cp.protocol.access.greetings import Greeter
 from elastic_cp.protocol.core import tree, tree_calls
 from elastic_cp.protocol.nodes.branch import Branch

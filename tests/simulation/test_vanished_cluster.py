@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.client.api.job import look_at_unended
 from elastic_cp.client.api.machines import machines
+from elastic_cp.client.api.statuses import look_at_unended
 from elastic_cp.client.monitor.dashboard import ANSWER_WITHIN_S
 from elastic_cp.protocol.access.datasets import dataset_states
 from elastic_cp.protocol.core.tasks import every

@@ -5,19 +5,21 @@ import functools
 import os
 import shlex
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import TYPE_CHECKING
 
 import elastic_cp
 from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
 from elastic_cp.client.input_names import CLUSTER_VARIABLE, DATASET
+from elastic_cp.client.remote.wire import is_address
 from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.client.wording import duration
 from elastic_cp.errors import Stalled
 
 if TYPE_CHECKING:
+    from elastic_cp.client.api.observer import Observer
     from elastic_cp.client.results.summary import Summary
 
 _CHANGES = {
@@ -78,12 +80,21 @@ def value_line(column: str | None) -> str:
 
 def showing_stalls(cluster: str) -> "elastic_cp.Cluster":
     """Connects. A silent ledger then shows also before there is any status."""
+    return elastic_cp.Cluster(cluster, on_stall=_saying_stalls())
 
-    @functools.cache  # Each reason is said once.
-    def show(reason: str) -> None:
-        say(f"stalled, {reason}")
 
-    return elastic_cp.Cluster(cluster, on_stall=show)
+def observing(cluster: str) -> "Observer":
+    """As `showing_stalls`, without importing what submits and exports."""
+    if is_address(cluster):
+        return showing_stalls(cluster)
+    from elastic_cp.client.api.observer import Observer
+
+    return Observer(cluster, on_stall=_saying_stalls())
+
+
+def _saying_stalls() -> Callable[[str], None]:
+    """Each reason is said once."""
+    return functools.cache(lambda reason: say(f"stalled, {reason}"))
 
 
 @contextlib.contextmanager

@@ -9,6 +9,7 @@ from elastic_cp.cli.arguments import Argument, Exit, Option
 from elastic_cp.cli.job_display import (
     announce,
     change_line,
+    observing,
     showing_stalls,
     status_line,
     tensor_lines,
@@ -35,15 +36,15 @@ def status(
     """Show one job, or else the nodes and the jobs that have not ended."""
     from elastic_cp.protocol.access.overview import UNLED  # Other commands start without the protocol.
 
-    with showing_stalls(cluster) as connected:
-        if job is not None:
-            _show_job(connected.job(job).status(), as_json)
-        else:
-            nodes, active, notes = connected.survey()
-            # A silent leader must not be waited for twice.
-            is_led = any(node.alive and "coordinator" in node.roles for node in nodes)
-            notes = notes if is_led or not nodes or UNLED in notes else [UNLED, *notes]
-            _show_cluster(nodes, active, notes, connected.datasets() if is_led else [], as_json)
+    if job is not None:
+        with showing_stalls(cluster) as connected:
+            return _show_job(connected.job(job).status(), as_json)
+    with observing(cluster) as observer:
+        nodes, active, notes = observer.survey()
+        # A silent leader must not be waited for twice.
+        is_led = any(node.alive and "coordinator" in node.roles for node in nodes)
+        notes = notes if is_led or not nodes or UNLED in notes else [UNLED, *notes]
+        _show_cluster(nodes, active, notes, observer.datasets() if is_led else [], as_json)
 
 
 def _about(job: Status) -> list[str]:
@@ -106,8 +107,8 @@ def _show_cluster(
 
 def jobs(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     """List the jobs, oldest first."""
-    with showing_stalls(cluster) as connected:
-        found = connected.jobs()
+    with observing(cluster) as observer:
+        found = observer.jobs()
     if as_json:
         answer_json(found)
         return

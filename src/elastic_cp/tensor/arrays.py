@@ -8,7 +8,8 @@ from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
+
+from elastic_cp.tensor import arrow_compute as pc
 
 
 def as_numpy(array: pa.Array) -> np.ndarray:

@@ -15,19 +15,19 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack
 import msgspec
 
 from elastic_cp import objects
-from elastic_cp.client import scratch
 from elastic_cp.client.api import component_names, public, refresh
 from elastic_cp.client.api import warm_start as warm
-from elastic_cp.client.api.bridge import Bridge, Errands
+from elastic_cp.client.api.bridge import Errands
 from elastic_cp.client.api.datasets import Dataset, change_of_add, telling_large_drops
 from elastic_cp.client.api.fix_checks import modes_to_fix
 from elastic_cp.client.api.fixed_result import FixedResult, OnOpenDates
 from elastic_cp.client.api.forwarding import GatewayCluster
-from elastic_cp.client.api.job import Job, look_at_all, look_at_unended, look_up
-from elastic_cp.client.api.job_filters import FilterLabels
+from elastic_cp.client.api.job import Job
 from elastic_cp.client.api.machines import Machine, machines
+from elastic_cp.client.api.observer import Observer
 from elastic_cp.client.api.own_files import Comparison
 from elastic_cp.client.api.result import Result
+from elastic_cp.client.api.statuses import look_up
 from elastic_cp.client.indices import counted_as, renumbered
 from elastic_cp.client.input_names import dataset_in, paths_in
 from elastic_cp.client.options import (
@@ -43,11 +43,9 @@ from elastic_cp.client.options import (
 from elastic_cp.client.remote.wire import is_address
 from elastic_cp.client.results.kept_sums import to_hand_on
 from elastic_cp.client.results.staging_folder import check_destination
-from elastic_cp.client.status import Node, OnStatus, Status, too_few_machines
+from elastic_cp.client.status import OnStatus
 from elastic_cp.client.tables import as_paths
 from elastic_cp.client.unknown import given_cells
-from elastic_cp.cluster.config import ClusterConfig, connect
-from elastic_cp.cluster.processes.run_queue import ask_kernel
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, require_local, require_whole_package
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
@@ -56,12 +54,9 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.erased_filter import without_erased
 from elastic_cp.protocol.access.overview import delete_ended
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import named_by
-from elastic_cp.protocol.core.ports import Network
-from elastic_cp.protocol.core.records import Spec, Timing
+from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.registry import OnStall
-from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.tokens import Role, Token
 from elastic_cp.resources import parse_memory
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -79,18 +74,6 @@ T = TypeVar("T")
 _JOIN_TIMEOUT_S = 120.0
 
 
-async def _why_waiting(config: ClusterConfig, network: Network) -> list[str]:
-    from elastic_cp.cluster.ledger.operator_commands import why_waiting  # Only a ledger that waits needs it.
-
-    return await why_waiting(config, network)
-
-
-async def _members_out(config: ClusterConfig, network: Network) -> list[str]:
-    from elastic_cp.cluster.ledger.operator_commands import members_out
-
-    return [] if config.is_local else await members_out(config, network)
-
-
 def _local() -> ModuleType:
     require_whole_package("a local cluster")
     from elastic_cp.cluster import local
@@ -105,7 +88,7 @@ def _user() -> str:
         return f"uid {os.getuid()}"
 
 
-class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
+class Cluster(Observer, metaclass=abc.ABCMeta):
     """Opened from a local cluster's folder, a cluster file or a gateway's address. Its jobs outlast it.
 
     While a call waits for a silent ledger or a second machine, `on_stall` is told so, on another thread.
@@ -113,24 +96,6 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
 
     def __new__(cls, path: object = None, *_: object, on_stall: OnStall | None = None) -> Any:
         return GatewayCluster(cls, str(path), on_stall) if is_address(path) else super().__new__(cls)
-
-    def __init__(self, path: Location, *, on_stall: OnStall | None = None) -> None:
-        require_local(path)
-        require_whole_package("a cluster's folder or file")
-        self.config = ClusterConfig.load(Path(path))
-        with contextlib.ExitStack() as cleanup:
-            bridge, connection = Bridge(), contextlib.AsyncExitStack()
-            cleanup.callback(bridge.close, connection.aclose)
-            network, ledger = bridge.run(connection.enter_async_context(connect(self.config)))
-            self._close = scratch.finalize(self, cleanup.pop_all().close)
-        self._bridge, self._run = bridge, bridge.run
-        explain = functools.partial(_why_waiting, self.config, network)
-        self._control = Control(network, ledger, explain=explain, on_stall=on_stall, ask_kernel=ask_kernel)
-        bridge.begin(self._control.link.connect())
-
-    @functools.cached_property
-    def _filter_labels(self) -> FilterLabels:
-        return FilterLabels(self._control)
 
     @classmethod
     def up(cls, folder: Location, nodes: int | None = None, *, memory: int | str | None = None) -> Self:
@@ -155,15 +120,6 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
 
     def _within(self, stall_timeout: float, call: Callable[[], Awaitable[T]]) -> T:
         return self._run(Patience(stall_timeout).within(call, self._control.registry.why_silent))
-
-    def close(self) -> None:
-        self._close()
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
 
     def submit(
         self,
@@ -338,10 +294,6 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
         """It need not exist before its first `add`."""
         return Dataset(name, self._control, self._bridge, self._send)
 
-    def datasets(self) -> list[DatasetState]:
-        """In the order of their names."""
-        return self._run(datasets.dataset_states(self._control))
-
     def keep_dataset_files(self, *, undo: bool = False) -> None:
         """Until it is undone no dataset's file leaves a disk, so that running machines can be backed up."""
         self._run(backups.keep_files(self._control, undo=undo))
@@ -351,31 +303,6 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
         job, look = self._job(id), functools.partial(look_up, self._control, id)
         job._lookup = self._run(look()) if stall_timeout is None else self._within(stall_timeout, look)
         return job
-
-    def jobs(self) -> list[Status]:
-        """Oldest first."""
-        return self._run(look_at_all(self._control, self._filter_labels))
-
-    def timings(self) -> list[Timing]:
-        """Of the last 64 fits that were deleted, oldest first."""
-        return self._run(self._control.registry.timings())
-
-    def overview(self) -> tuple[list[Status], list[str]]:
-        """The jobs that have not ended, oldest first, and notes on what needs the operator."""
-        return self._run(self._overview())
-
-    def survey(self) -> tuple[list[Node], list[Status], list[str]]:
-        """`nodes` and `overview` at once, so that a silent machine is waited for only once."""
-        return self._run(self._survey())
-
-    async def _survey(self) -> tuple[list[Node], list[Status], list[str]]:
-        nodes, (found, notes) = await both(self._nodes(), self._overview())
-        return nodes, found, [*too_few_machines(nodes), *notes]
-
-    async def _overview(self) -> tuple[list[Status], list[str]]:
-        members_out = _members_out(self.config, self._control.network)
-        (found, notes), out = await both(look_at_unended(self._control), members_out)
-        return found, [*notes, *out]
 
     def delete(self, id: str, *more: str) -> None:
         """As `job(id).delete()` for each, and also for a job that the ledger has lost by going back.
@@ -387,33 +314,6 @@ class Cluster(metaclass=abc.ABCMeta):  # noqa: B024
     def delete_older_than(self, age: timedelta | str, *, mine: bool = False) -> list[str]:
         """Deletes the jobs that ended at least so long ago, such as `7d`. Returns their ids."""
         return self._run(delete_ended(self._control, parse_age(age), _user() if mine else None))
-
-    def nodes(self) -> list[Node]:
-        return self._run(self._nodes())
-
-    async def _nodes(self) -> list[Node]:
-        from elastic_cp.cluster.drained_hosts import with_ledger  # It imports the ledger's tools.
-
-        control, listed = self._control, await self._control.nodes()
-        listed = await with_ledger(self.config, control.network, listed, control.registry.slowness_s)
-        return [
-            Node(
-                id=node.member.id,
-                machine=node.member.machine,
-                zone=node.member.zone or None,
-                host=node.member.host,
-                address=node.member.address,
-                pid=node.member.pid,
-                data_dir=node.member.data_dir,
-                alive=node.alive,
-                roles=node.roles,
-                drained=node.drained,
-                safe_to_stop=node.released,
-                in_the_way=node.in_the_way if node.drained else (),
-                catching_up=node.alive and node.catching_up,
-            )
-            for node in listed
-        ]
 
     def machines(self) -> list[Machine]:
         """With their memory, disks and speed. Those that need the operator come first."""

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.job import Job
-from elastic_cp.client.api.result_erasure import labels_to_erase
 from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.options import Location, Options, checked, checked_date, with_list_read
 from elastic_cp.client.status import OnStatus
@@ -20,7 +19,6 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError, LargeDrop
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset
-from elastic_cp.protocol.access.windows import until_whole
 from elastic_cp.protocol.core import drops
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRecord, checked_name, named_by
@@ -169,6 +167,9 @@ class Dataset:
         It is refused if the dataset has one in another spelling, unless `exact_labels` keeps those apart.
         A `dry_run` only counts the rows.
         """
+        from elastic_cp.client.api.result_erasure import labels_to_erase
+        from elastic_cp.protocol.access.windows import until_whole
+
         given, record = labels_to_erase(labels), self._record()
         assert record.schema
         as_listed: dict[str, dict[str, str]] = {}

@@ -11,16 +11,15 @@ import msgspec
 
 from elastic_cp.client.api import warm_start
 from elastic_cp.client.api.description import Describer, Description
+from elastic_cp.client.api.history import events_of, history_of
 from elastic_cp.client.results.counts import with_changes
 from elastic_cp.client.results.draft import Draft
 from elastic_cp.client.results.layout import FACTORS, WANTED
 from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.similarity import similarities
 from elastic_cp.client.results.summary import (
-    Event,
     Fingerprint,
     FittedRank,
-    SavedVersion,
     Spread,
     Summary,
 )
@@ -147,15 +146,6 @@ def write_part(path: Path, data: memoryview) -> None:
     """In place, since a failed export is thrown away whole. A file that is there is a node's, and whole."""
     with contextlib.suppress(FileExistsError), path.open("xb") as file:
         shard_renderer.write_out(file, data)
-
-
-def history_of(record: JobRecord) -> list[SavedVersion]:
-    lines = [msgspec.structs.replace(line, rank=line.rank or record.rank) for line in record.versions]
-    return msgspec.convert(lines, list[SavedVersion], from_attributes=True)
-
-
-def events_of(record: JobRecord) -> list[Event]:
-    return msgspec.convert(record.events, list[Event], from_attributes=True)
 
 
 def _why_no_predictive_fit(exported: Exported) -> str | None:

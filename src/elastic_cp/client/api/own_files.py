@@ -17,7 +17,7 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.folders import ALL, DataFolder, Declaration, Finding, FolderRecord
-from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.core.wording import some
 from elastic_cp.protocol.listing import advice, union
 from elastic_cp.protocol.listing.messages import Listing, ListInputs, Shown
 from elastic_cp.protocol.listing.union import Found, differs

@@ -18,8 +18,8 @@ from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
-from elastic_cp.model.search.continuation import CUT_SHORT, Earlier
-from elastic_cp.protocol.access import component_order
+from elastic_cp.model.search import component_numbers
+from elastic_cp.model.search.earlier import CUT_SHORT, Earlier
 from elastic_cp.protocol.access.erased_filter import LET_GO_NOTE
 from elastic_cp.protocol.core.label_files import ORIGIN_NOTE
 from elastic_cp.protocol.core.records import JobRecord, Spec
@@ -124,8 +124,8 @@ def rows_of(
     may_be_sent = long_mode in earlier.exported_modes and is_kept_though_long(long_mode, named)
     if may_be_sent and not (long_mode in rows or assigned or settings.fix):
         lasting = [len(own.labels) for mode, own in rows.items() if not is_of_dates(earlier, mode)]
-        if component_order.needs_slices(earlier.rank, len(rows), lasting):
-            rows[long_mode] = _read(earlier, long_mode, component_order.MOST_SLICES)
+        if component_numbers.needs_slices(earlier.rank, len(rows), lasting):
+            rows[long_mode] = _read(earlier, long_mode, component_numbers.MOST_SLICES)
     return rows
 
 

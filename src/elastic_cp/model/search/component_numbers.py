@@ -15,6 +15,14 @@ from elastic_cp.model.search.likeness import paired
 LEAST_COSINE = 1e-3
 """So that the other modes still tell a pattern whose labels in one have all been replaced."""
 
+MOST_SLICES = 1 << 16
+"""A warm start sends so many rows of a long mode, where it `needs_slices`."""
+
+
+def needs_slices(rank: int, shared_modes: int, lasting_sizes: Sequence[int]) -> bool:
+    """Whether a mode's labels are new, and the other shared modes are too short to tell patterns apart."""
+    return len(lasting_sizes) < shared_modes and max(lasting_sizes, default=1) < rank
+
 
 class Mode(NamedTuple):
     earlier: Array

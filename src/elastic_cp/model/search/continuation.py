@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.kernel import Kernel
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.earlier import Earlier as Earlier
 from elastic_cp.model.search.likeness import twins
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import RENAMING_GAIN
@@ -23,25 +24,9 @@ from elastic_cp.model.training.touched_rows import by_row, thinned
 
 SAME_MARGINS = 0.02
 """Hellinger's distance. A quiet week of a million riders has 0.013, and a closed station 0.046 or more."""
-CUT_SHORT = "the time limit cut the search short"
-"""The end of the note by which a result tells that."""
 ILL_CONDITIONED_STEPS = 4
 ROUNDED = 1e-5
 """A column that lacks less of its sum has lost no label. Rounding may exceed a weak pattern's gain."""
-
-
-class Earlier(msgspec.Struct, frozen=True):
-    """Of a Poisson result."""
-
-    weights: tuple[float, ...]
-    gain: float
-    """Over the null model, for each count."""
-    weekdays: tuple[int, ...] = ()
-    """How many Mondays, Tuesdays and so on it had. Empty unless that is certain."""
-    is_settled: bool = True
-    """Whether its search and its training both came to their end. If not, as good a gain proves nothing."""
-    job: str = ""
-    """Whose saved version may still have its private rows."""
 
 
 class Counted(msgspec.Struct, frozen=True, eq=False):

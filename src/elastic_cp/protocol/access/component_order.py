@@ -20,14 +20,6 @@ from elastic_cp.protocol.train.owner import Shard
 from elastic_cp.tensor.factor_files import earlier_rows, matched
 from elastic_cp.tensor.labelling.dictionary import Dictionary, joined
 
-MOST_SLICES = 1 << 16
-"""A warm start sends so many rows of a long mode, where it `needs_slices`."""
-
-
-def needs_slices(rank: int, shared_modes: int, lasting_sizes: Sequence[int]) -> bool:
-    """Whether a mode's labels are new, and the other shared modes are too short to tell patterns apart."""
-    return len(lasting_sizes) < shared_modes and max(lasting_sizes, default=1) < rank
-
 
 async def kept_order(
     control: Control, record: JobRecord, manifest: Manifest, patience: Patience
@@ -65,7 +57,9 @@ async def kept_order(
         modes.append(component_numbers.Mode(before.rows, by_label, now, whole.margins[mode]))
         if np.mean(matched(labels, before.labels) >= 0) >= 1 / 2:
             lasting_sizes.append(len(labels))
-    if slices in names and needs_slices(manifest.rank, len(layout.schema.modes) - 1, lasting_sizes):
+    if slices in names and component_numbers.needs_slices(
+        manifest.rank, len(layout.schema.modes) - 1, lasting_sizes
+    ):
         before, parts = earlier[names[slices]], []
         for each in holding([slices]):  # One at a time, since all may not fit in memory.
             shard, own = await load(each)

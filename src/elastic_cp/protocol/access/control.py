@@ -10,14 +10,13 @@ import copy
 import math
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import Any, Never, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Never, TypeVar, cast
 
 from msgspec.structs import replace
 
 from elastic_cp import submissions
 from elastic_cp.errors import Busy, ElasticError, InputError, Stalled
 from elastic_cp.protocol.access.leader_link import LATE_S, LeaderLink, LedgerThroughLeader
-from elastic_cp.protocol.access.uploader import Uploader
 from elastic_cp.protocol.core import bounds, distance, label_files, placement
 from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.peers import ask
@@ -54,9 +53,11 @@ from elastic_cp.protocol.jobs.edits import existing
 from elastic_cp.protocol.jobs.messages import ListNodes, NodeStatus, Nudge
 from elastic_cp.protocol.nodes.heartbeats import Probe
 from elastic_cp.protocol.nodes.twins import are_twins
-from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import InputFile
-from elastic_cp.tensor.sums.tables import Sums
+
+if TYPE_CHECKING:
+    from elastic_cp.tensor.factor_files import EarlierRows
+    from elastic_cp.tensor.sums.tables import Sums
 
 T = TypeVar("T")
 
@@ -109,8 +110,8 @@ class Control:
         self,
         spec: Spec,
         uploads: Sequence[InputFile] = (),
-        warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None = None,
-        earlier_sums: Sums | None = None,
+        warm_start: tuple[Sequence[str], Mapping[str, "EarlierRows"]] | None = None,
+        earlier_sums: "Sums | None" = None,
     ) -> str:
         """Returns the job's id.
 
@@ -369,12 +370,14 @@ class Control:
         job: str,
         spec: Spec,
         files: Sequence[InputFile],
-        warm_start: tuple[Sequence[str], Mapping[str, EarlierRows]] | None,
-        earlier_sums: Sums | None,
+        warm_start: tuple[Sequence[str], Mapping[str, "EarlierRows"]] | None,
+        earlier_sums: "Sums | None",
     ) -> edits.EndUpload:
         async def nodes() -> list[NodeStatus]:
             await self._until_the_ledger_answers()
             return await self.nodes()
+
+        from elastic_cp.protocol.access.uploader import Uploader  # It imports the readers of input.
 
         uploader = Uploader(job, self.network, nodes, self._stall_timeout_s, self.on_stall, self.content_of)
         uploads = tuple([await uploader.send_input(job, index, file) for index, file in enumerate(files)])

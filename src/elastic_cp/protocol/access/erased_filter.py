@@ -7,8 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.windows import read_whole
-from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.core.records import Spec
@@ -41,6 +39,9 @@ async def without_erased(
         spec = replace(spec, options=replace(spec.options, unknown=own))
     version = dataset.version
     if dataset.erased_in and dataset.notes:
+        from elastic_cp.protocol.access.windows import read_whole
+        from elastic_cp.protocol.changes.notes import Notes
+
         try:
             erased = (await read_whole(control, dataset.notes, Notes)).erased
         except Unreachable:

@@ -31,7 +31,7 @@ from elastic_cp.protocol.core.records import (
     State,
 )
 from elastic_cp.protocol.core.tasks import Signal, both, every, first, now
-from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.core.wording import some
 from elastic_cp.protocol.jobs.edits import HoldVersion, ReleaseVersion, kept_version
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory

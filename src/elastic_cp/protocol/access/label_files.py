@@ -14,7 +14,6 @@ from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import Inputs, JobRecord
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import every
-from elastic_cp.protocol.jobs import migration
 from elastic_cp.protocol.storage import small_files
 
 QUOTES_TIMEOUT_S = 10.0
@@ -39,6 +38,8 @@ async def _lists(control: Control, record: JobRecord, patience: Patience) -> Job
 
 
 async def _before_its_migration(control: Control, record: JobRecord, patience: Patience) -> JobRecord:
+    from elastic_cp.protocol.jobs import migration  # It imports most of the leader.
+
     if whole := await patience.with_ledger(partial(migration.with_long_lists, control.registry, record)):
         return whole
     return await with_lists(control, await patience.with_ledger(partial(control.job, record.id)), patience)

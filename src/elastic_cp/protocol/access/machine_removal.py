@@ -9,7 +9,7 @@ from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.records import Mounts
-from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.core.wording import some
 from elastic_cp.protocol.listing.messages import ListInputs
 from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.input import path_labels

@@ -9,7 +9,7 @@ from elastic_cp import objects
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.model.prediction.interval import Interval, unbeaten
 from elastic_cp.model.problem import Problem, Settings
-from elastic_cp.model.search.continuation import Earlier
+from elastic_cp.model.search.earlier import Earlier
 from elastic_cp.model.search.tournament import Standings
 from elastic_cp.protocol.core.datasets import Change, Changed, Pin, Recognized, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Member, Party
@@ -17,7 +17,7 @@ from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, Rescaling, Time, weekday_bounds
 from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.layout.grid import Grid, Sharding
-from elastic_cp.tensor.layout.needs import Memory
+from elastic_cp.tensor.layout.peaks import Memory
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored.columns import Holding
 

@@ -29,6 +29,7 @@ from elastic_cp.protocol.core.tasks import Signal, beside, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.core.tree_calls import Downward, Forwarder
 from elastic_cp.protocol.core.watched_disk import DiskWait, GetDiskWait
+from elastic_cp.protocol.core.wording import some as some
 from elastic_cp.protocol.core.zones import Topology, only_zone
 from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs import messages as m
@@ -631,9 +632,3 @@ def by_node(placed: Sequence[Member], indices: Iterable[int] | None = None) -> d
     for index in range(len(placed)) if indices is None else indices:
         items[placed[index]].append(index)
     return dict(items)
-
-
-def some(names: Sequence[object], most: int = 4) -> str:
-    """A list for a message."""
-    shown = ", ".join(map(str, names[:most]))
-    return shown if len(names) <= most else f"{shown} and {len(names) - most} more"

@@ -4,7 +4,7 @@ import os
 import shlex
 from collections.abc import Iterable
 
-from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.core.wording import some
 from elastic_cp.protocol.listing.messages import Shown
 from elastic_cp.tensor.input import folder_stamps
 

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Self
+from typing import TYPE_CHECKING, Self
 
 from msgspec.structs import replace
 
@@ -12,10 +12,12 @@ from elastic_cp.protocol.core.folders import ALL, Finding, FolderRecord
 from elastic_cp.protocol.core.records import Mounts
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import both, every
-from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing import union
 from elastic_cp.protocol.listing.messages import Briefing, Listing, ListInputs
 from elastic_cp.protocol.listing.mount_watch import forget_mounts, note_mounts
+
+if TYPE_CHECKING:
+    from elastic_cp.protocol.epochs.view import View
 
 
 @dataclass(frozen=True)
@@ -72,10 +74,10 @@ class Memory:
         return found
 
 
-def is_in_data_folders(view: View) -> bool:
+def is_in_data_folders(view: "View") -> bool:
     """Otherwise the job's input is objects, or on a local cluster, and nothing is declared of it."""
     return view.cluster.host.data_folders is not None and not all(map(objects.is_url, view.spec.inputs))
 
 
-async def recall(view: View) -> Memory:
+async def recall(view: "View") -> Memory:
     return await Memory.read(view.cluster.registry) if is_in_data_folders(view) else Memory()

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import ON_ANY_MACHINE, InputError
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.core.wording import some
 from elastic_cp.protocol.listing.messages import Listing
 from elastic_cp.protocol.listing.verdict import Verdict
 from elastic_cp.tensor.input import search

@@ -12,7 +12,7 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.folders import ALL, Finding, FolderRecord
-from elastic_cp.protocol.epochs.view import some
+from elastic_cp.protocol.core.wording import some
 from elastic_cp.protocol.listing import advice
 from elastic_cp.protocol.listing.messages import Listing, Shown, Trouble
 from elastic_cp.tensor.input import folder_stamps

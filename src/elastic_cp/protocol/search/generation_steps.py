@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.control.quorum import Quorum
 from elastic_cp.model.search import continuation, samples, tournament
+from elastic_cp.model.search.earlier import CUT_SHORT
 from elastic_cp.model.search.tournament import Standings, Trial, Winner
 from elastic_cp.model.training.budget import share_after_search
 from elastic_cp.protocol.core import stored_format
@@ -109,7 +110,7 @@ async def _search(view: View, layout: Layout, searchers: list[Searcher], blocks_
     await view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     found = replace(found, standings=replace(found.standings, done=True), models=found.models[:1])
     if is_cut:
-        text = f"rank {rank}: {continuation.CUT_SHORT}"
+        text = f"rank {rank}: {CUT_SHORT}"
         await view.writer.write_soon(lambda record: view.writer.noted(record, text))
     await save()
 

@@ -8,13 +8,16 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
 
 import numpy as np
 
 from elastic_cp.protocol.core.ports import Member, Network, Refused, Unreachable
 from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.storage.messages import Get, Put, PutPiece
-from elastic_cp.protocol.storage.store import Store
+
+if TYPE_CHECKING:
+    from elastic_cp.protocol.storage.store import Store
 
 LEAST_BYTES, FIRST_BYTES, MOST_BYTES = 32 << 10, 256 << 10, 32 << 20
 PIECE_S = 1.0
@@ -53,7 +56,7 @@ class _Gathered:
 
 
 class Pieces:
-    def __init__(self, store: Store, me: Member) -> None:
+    def __init__(self, store: "Store", me: Member) -> None:
         self._store, self._me = store, me
         self._files: dict[tuple[str, int], _Gathered] = {}
 

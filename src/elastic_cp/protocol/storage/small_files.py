@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import placement, stored_format
@@ -10,15 +11,17 @@ from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Scope, every, first_found
 from elastic_cp.protocol.nodes.heartbeats import Probe
-from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage.messages import Get, Put, ReplicaHolder
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
+
+if TYPE_CHECKING:
+    from elastic_cp.protocol.nodes.membership import Membership
 
 PROBE_S = 2.0
 
 
 async def save(
-    caller: Caller, members: Membership, name: str, data: Array, *, one_will_do: bool = False
+    caller: Caller, members: "Membership", name: str, data: Array, *, one_will_do: bool = False
 ) -> Stored:
     """For the leader. Returns once the file is durable on two machines, and the repair makes a third copy."""
     usable, checksum = placement.spread(members.usable()), stored_format.checksum(data)

@@ -6,9 +6,9 @@ from collections.abc import Mapping
 
 import msgspec
 import numpy as np
-import pyarrow.compute as pc
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor import arrow_compute as pc
 from elastic_cp.tensor.arrays import as_arrow
 
 UNDATED = 0

@@ -17,9 +17,9 @@ from zoneinfo import ZoneInfo
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import tzdata
 
+from elastic_cp.tensor import arrow_compute as pc
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
 
 TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}

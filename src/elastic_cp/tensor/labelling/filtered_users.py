@@ -7,9 +7,9 @@ from collections.abc import Mapping
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor import arrow_compute as pc
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.labelling.users import HANDFUL, SHOWN_BY_NAME
 from elastic_cp.tensor.source import Filter

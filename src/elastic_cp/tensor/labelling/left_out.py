@@ -7,9 +7,9 @@ from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor import arrow_compute as pc
 from elastic_cp.tensor.arrays import as_numpy, is_text, text_array
 from elastic_cp.tensor.labelling.float_ids import ROUNDED, SPOILT
 from elastic_cp.tensor.labelling.labels import Labels

@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from elastic_cp.libraries import address
+from elastic_cp.tensor import arrow_compute as pc
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling import float_ids

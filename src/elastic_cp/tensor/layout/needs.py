@@ -13,14 +13,17 @@ from elastic_cp.model.search import held_rows, row_groups, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS, may_be_wide
 from elastic_cp.model.training import touched_rows
 from elastic_cp.tensor.layout.grid import Grid
+from elastic_cp.tensor.layout.peaks import (
+    LEAST_SPLIT_ROWS,
+    ROWS_IN_FLIGHT,
+)
+from elastic_cp.tensor.layout.peaks import Memory as Memory
 from elastic_cp.tensor.layout.survey import Survey
 from elastic_cp.tensor.source import Mode
 
 NODE_BYTES = 25e6
 """A process with the libraries' own buffers."""
 CLIENT_BYTES = 150e6
-ROWS_IN_FLIGHT = 4_000_000
-LEAST_SPLIT_ROWS = 500_000
 LANE_BYTES = 128 << 20
 """A block makes tiles of its lanes when they hold this much."""
 WHOLE_LANES = 2.5
@@ -30,8 +33,6 @@ SHARE_FOR_LANES = 0.1
 LANE_ROW_BYTES = 15
 READ_ROW_BYTES = 125
 """Of raw taps, with what the allocator keeps of them."""
-LEAST_LOADING_BYTES, LEAST_KEPT_BYTES = 200_000_000, 100_000_000
-"""Of a block that spills: its lanes and tiles, and later its pages and shards, that are on their way."""
 SHARE_FOR_STREAMING = 0.3
 """Of a node's memory: the pages and shards that are on their way, and what the allocator keeps."""
 KEY_BYTES = {"integer": 5, "text": 10}
@@ -83,34 +84,6 @@ class Extent(msgspec.Struct, frozen=True, array_like=True):
             for mode, (own, layer) in enumerate(zip(self.held or self.layers, self.layers, strict=True))
         )
         return msgspec.structs.replace(self, held=tuple(held))
-
-
-class Memory(msgspec.Struct, frozen=True, array_like=True):
-    """One block's peaks in bytes."""
-
-    reading: int
-    """The batches and chunks on their way, which a node's blocks share."""
-    building: int
-    kept: int
-    """The block itself, beside which come the next two in turn."""
-    searching: int
-    fitting: int
-    """Training, and beside it the measuring of a version."""
-    afresh: int = 0
-    """Beside either of those, on one node."""
-    tiles_mb: int = 0
-    """The part of `building` that can be spilled."""
-    rows_mb: int = 0
-    """That of `fitting`."""
-
-    def least(self) -> "Memory":
-        """With all spilled that can be."""
-        tiles, rows = self.tiles_mb * 10**6, self.rows_mb * 10**6
-        building = max(self.building - tiles, min(self.building, LEAST_LOADING_BYTES))
-        kept = min(self.kept, LEAST_KEPT_BYTES)
-        fitting = self.fitting - rows + min(rows, LEAST_KEPT_BYTES - kept)
-        reading = self.reading * LEAST_SPLIT_ROWS * 2 // ROWS_IN_FLIGHT
-        return Memory(reading, building, kept, self.searching, fitting, self.afresh)
 
 
 def split_rows(budget: float) -> int:
