@@ -165,6 +165,11 @@ def test_a_table_that_cannot_be_used_is_refused(stored, lookup, complaint):
         elastic_cp.fit("dataset:taps", 2, cluster=stored[1], modes=["card", "district"], lookup=lookup)
 
 
+def test_a_rider_is_no_half_of_a_pair(stored):
+    with pytest.raises(InputError, match="no erasure finds a rider within a pair"):
+        elastic_cp.fit("dataset:taps", 2, cluster=stored[1], modes=["station+card", "fare"])
+
+
 def test_numbers_match_in_any_spelling_and_rows_without_one_are_incomplete(stored, tmp_path):
     (tmp_path / "zones.csv").write_text("\ufeffstop;zone\r\n1;A\r\n 2.0;B\r\n3;B\r\n")
     rows = {"card": list("aabbc"), "stop": [1.0, 2.0, 3.0, None, 1.0]}

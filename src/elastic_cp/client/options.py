@@ -162,6 +162,11 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
     for name in ("name", "submitter"):
         if not is_one_line(values.get(name) or ""):
             raise InputError(f"--{name} takes one line of up to {LONGEST_NAME} characters")
+    for pair in (own for own in values.get("modes") or () if "+" in own and ":" not in own):
+        from elastic_cp.client.results.privacy import are_riders  # It imports Arrow.
+
+        if any(map(are_riders, pair.split("+"))):
+            raise InputError(f"--modes {pair}: no erasure finds a rider within a pair, so give two modes")
     if values.get("count_rows") and values.get("value"):
         raise InputError("--count-rows counts each row as 1, so it cannot go with --value")
     if values.get("method") == "tied" and values.get("pull") is not None and not 0 < values["pull"] <= 1:
