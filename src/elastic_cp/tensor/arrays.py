@@ -23,6 +23,12 @@ def as_numpy(array: pa.Array) -> np.ndarray:
     return np.frombuffer(array.buffers()[1], dtype, len(array), array.offset * dtype.itemsize)
 
 
+def sorted_distinct(numbers: np.ndarray) -> np.ndarray:
+    """As `np.unique`, which since NumPy 2.3 hashes, and so takes 80 times as long on millions of integers."""
+    ordered = np.sort(numbers)
+    return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])
+
+
 def _dtype(kind: pa.DataType) -> np.dtype:
     if pa.types.is_floating(kind):
         return np.dtype(f"float{kind.bit_width}")

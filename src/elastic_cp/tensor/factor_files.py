@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.sparse_rows import SparseRows
-from elastic_cp.tensor.arrays import as_numpy
+from elastic_cp.tensor.arrays import as_numpy, sorted_distinct
 from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     UNREAD_DATES,
@@ -59,7 +59,7 @@ def _one_each(exact: Array, loose: Array) -> Array:
 
 def possible_matches(labels: Labels, known: Labels) -> Array:
     """The rising positions of the known labels that any of these has, however it is spelled."""
-    positions = np.union1d(*_candidates(labels, known))
+    positions = sorted_distinct(np.concatenate(_candidates(labels, known)))
     return np.asarray(positions[positions >= 0], np.int64)
 
 

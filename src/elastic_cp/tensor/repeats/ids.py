@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, sorted_distinct, text_array
 from elastic_cp.tensor.labelling.labels import row_hashes
 from elastic_cp.tensor.repeats.cells import as_text
 from elastic_cp.tensor.repeats.counts import sampled
@@ -53,7 +53,7 @@ class Distinct(msgspec.Struct, frozen=True, eq=False):
     def union(parts: Iterable["Distinct"]) -> "Distinct":
         some = [part for part in parts if part.rows]
         names = some[0].hashes if some else ()
-        hashes = {name: np.unique(np.concatenate([own.hashes[name] for own in some])) for name in names}
+        hashes = {name: sorted_distinct(np.concatenate([own.hashes[name] for own in some])) for name in names}
         return Distinct(sum(own.rows for own in some), hashes)
 
 
@@ -88,7 +88,7 @@ def _mostly_counts(column: pa.Array) -> bool:
 
 
 def _sample(hashes: Array, share: float) -> Array:
-    return np.unique(hashes[sampled(hashes, share)])
+    return sorted_distinct(hashes[sampled(hashes, share)])
 
 
 def column_hashes(column: pa.Array) -> Array:

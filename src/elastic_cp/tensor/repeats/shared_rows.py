@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import sorted_distinct
 from elastic_cp.tensor.repeats.whole_rows import RowSample
 from elastic_cp.tensor.source import Schema
 
@@ -108,5 +109,6 @@ def _ties(a: Array, b: Array) -> float:
 def _values(one: RowSample, other: RowSample) -> tuple[int, int, int]:
     """Of the cells that both have: those that agree, that agree in an uncommon value, and that differ."""
     _, at, _ = np.intersect1d(one.with_values(), other.with_values(), return_indices=True)
-    disagreeing = len(np.intersect1d(one.rows, other.rows)) - len(np.unique(one.rows[at]))
+    in_both = np.intersect1d(sorted_distinct(one.rows), sorted_distinct(other.rows), assume_unique=True)
+    disagreeing = len(in_both) - len(sorted_distinct(one.rows[at]))
     return len(at), len(at) - int(np.unique(one.values[at], return_counts=True)[1].max()), disagreeing

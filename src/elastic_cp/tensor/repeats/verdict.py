@@ -19,6 +19,7 @@ from typing import NoReturn
 import numpy as np
 
 from elastic_cp.errors import InputError
+from elastic_cp.tensor.arrays import sorted_distinct
 from elastic_cp.tensor.input.columns.agreement import without_format
 from elastic_cp.tensor.input.columns.time_spellings import ORDERS, DateOrder
 from elastic_cp.tensor.labelling.labels import offsets_of
@@ -201,7 +202,7 @@ def _refuse_shared(
             f"which would count twice.{but} {advice}"
         )
 
-    distinct, numbers, excesses = [np.unique(own.with_values()) for own in samples], list(by_file), {}
+    distinct, numbers, excesses = [sorted_distinct(own.with_values()) for own in samples], list(by_file), {}
     for one, other in shared_rows.likest_pairs(distinct):
         a, b = samples[one], samples[other]
         share, excesses[numbers[one], numbers[other]] = shared_rows.copied(a, b, schema, bool(own_ids))
