@@ -45,6 +45,8 @@ FIRST_SERIAL = 1
 NULL_LOSS = 2.0**50
 GATHER_S = 0.02
 BARRIER_EVERY = 5
+CUTS = False
+"""Whether late blocks are told to cut every other period short."""
 ERRATIC = -1.0
 NO_HISTORY = History(ProgressEstimate(0.0, 0.0), [], 0, 0, *[0.0] * 5)
 
@@ -229,6 +231,9 @@ class Controller:
             return now
         return math.inf if self.plan.barrier else min(ready.values()) + GATHER_S
 
+    def hurry_at(self, ready, now):
+        return min(ready.values()) + GATHER_S / 2 if ready and self.plan.brief else math.inf
+
     def _awaited(self):
         """As in a real fit, only the last steps wait for a late block, and not for one that is away."""
         return set(range(len(self._exchanges))) - (self._late if self.takes_late_blocks else self._away)
@@ -251,7 +256,10 @@ class Controller:
         else:
             barrier = self._settings.method == "sync" or self._steps % BARRIER_EVERY == 0
             self.plan = Plan(
-                barrier=barrier, prompt=self._steps % 4 == 3, passes=0.5 if self._steps % 7 > 3 else 1.0
+                barrier=barrier,
+                brief=not (barrier or self._late) and full and CUTS and self._steps % 2 == 1,
+                prompt=self._steps % 4 == 3,
+                passes=0.5 if self._steps % 7 > 3 else 1.0,
             )
         return Decision(
             rule=Rule(standing=self._settings.method == "average"), plan=self.plan, verdict=verdict
