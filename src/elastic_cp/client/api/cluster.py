@@ -97,6 +97,9 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
     def __new__(cls, path: object = None, *_: object, on_stall: OnStall | None = None) -> Any:
         return GatewayCluster(cls, str(path), on_stall) if is_address(path) else super().__new__(cls)
 
+    def __init__(self, path: Location, *, on_stall: OnStall | None = None) -> None:
+        super().__init__(path, on_stall=on_stall)  # Type checkers would otherwise go by `__new__`.
+
     @classmethod
     def up(cls, folder: Location, nodes: int | None = None, *, memory: int | str | None = None) -> Self:
         """Starts a local cluster, or those of its nodes that are dead. It runs until `down`."""
