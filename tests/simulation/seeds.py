@@ -22,7 +22,7 @@ UNEVEN = range(4 * 10**8, 4 * 10**8 + 10**6)
 """In these seeds of each kind, machines turn slow, are measured, add up exchanges, and stop on notice."""
 TINY = range(2 * 10**8, 2 * 10**8 + 10**6)
 """In these of the crowded seeds, a job without a grid has one block and defers its writes."""
-THINNED = range(3 * 10**8, 3 * 10**8 + 10**6)
+THINNED = range(10**8, 10**8 + 10**6)
 """In these seeds of each kind, a block holds only the rows that it touches."""
 GRIDS = (None, None, None, (1, 1, 1), (2, 1, 1), (3, 1, 1), (2, 2, 1), (1, 3, 1), (1, 1, 5), (3, 2, 1))
 SMALL_TEAMS = [(allocation, "SMALLEST_TEAM", 2), (teams, "SMALLEST_TEAM", 2)]
