@@ -30,7 +30,7 @@ def contents(folder):
     return files, json.loads((folder / "result.json").read_text()) | {"seconds": None}
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def weekly(tmp_path_factory):
     folder = tmp_path_factory.mktemp("weekly")
     with Cluster.up(folder / "cluster", nodes=2) as cluster:
@@ -48,8 +48,8 @@ def weekly(tmp_path_factory):
             cluster.down()
 
 
-@pytest.mark.parametrize(("week", "stands"), [(1, True), (2, False)])
-def test_it_stands_or_is_made_again(weekly, tmp_path, monkeypatch, week, stands):
+@pytest.mark.parametrize("stands", [True, False])
+def test_it_stands_or_is_made_again(weekly, tmp_path, monkeypatch, stands):
     cluster, refresh, first = weekly
     is_end, judged, seen = EarlyExport._is_end, [], []
 
@@ -58,7 +58,7 @@ def test_it_stands_or_is_made_again(weekly, tmp_path, monkeypatch, week, stands)
         return stands
 
     monkeypatch.setattr(EarlyExport, "_is_end", judge)
-    result = refresh(week, tmp_path / "early", warm_start=first, on_status=seen.append)
+    result = refresh(1, tmp_path / "early", warm_start=first, on_status=seen.append)
     cluster.job(result.summary.job).export(tmp_path / "later")
     assert result.converged and result.summary.changes
     assert contents(tmp_path / "early") == contents(tmp_path / "later")
