@@ -209,7 +209,7 @@ class Roles:
             search.Continue: (searching.continue_from, ()),
             search.KeepTrial: (searching.keep_trial, ("file",)),
             search.SaveTrial: (searching.save_trial, ("file",)),
-            train.Serve: (serving.serve, ()),
+            train.Serve: (serving.serve, ("is_early",)),
             inheritance.GetLostCounts: (functools.partial(inheritance.get_lost_counts, session), ()),
             inheritance.Inherit: (functools.partial(inheritance.inherit, session), ("block",)),
             train.BackUp: (working.back_up, ("block",)),

@@ -26,6 +26,7 @@ from elastic_cp.protocol.train import epoch_start, inheritance, live_center, pre
 from elastic_cp.protocol.train.live_center import Start
 from elastic_cp.protocol.train.steps import LateBlocks, Steps
 from elastic_cp.protocol.train.versions import Versions
+from elastic_cp.tensor.layout.grid import is_narrow
 
 log = logging.getLogger(__name__)
 
@@ -83,22 +84,45 @@ class Fit:
     async def _search_and_train(self, pacing: Pacing) -> None:
         """The owners need what a search finds. Neither they nor a search with room wait for lost blocks."""
         view, layout, assignment = self._view, self._layout, self._assignment
+        served: Start | None = None
+        first_rows = generation_steps.starting_rows(view)
         if self._is_search_due and not self._must_search:
             await self._changed.until(lambda: self._resumed or self._must_search)
         if self._must_search:
             if assignment or room.building_in_turn(view, layout.memory):
                 await self._blocks_back.wait()
             self.is_searching = True
-            await generation_steps.search(view, layout, self._blocks_back)
+            _, served = await both(
+                generation_steps.search(view, layout, self._blocks_back), self._serve_early()
+            )
             self.is_searching = False
         await self._changed.until(lambda: self._blocks_back.is_set() or self._goes_on)
         if not (self._resumed or self._earned):
             await pacing.before_training()
-        start = self._resumed or await epoch_start.serve(
-            view, layout, live_center.from_the_ledger(self._writer.record, layout, assignment), assignment
+        served = served if generation_steps.starting_rows(view) == first_rows else None
+        start = (
+            self._resumed
+            or served
+            or await epoch_start.serve(
+                view, layout, live_center.from_the_ledger(self._writer.record, layout, assignment), assignment
+            )
         )
         self._writer.enter("train")
         await self._train(start, pacing)
+
+    async def _serve_early(self) -> Start | None:
+        """Beside a warm start's check, which mostly finds nothing to search for."""
+        view, layout, earlier = self._view, self._layout, self._view.spec.earlier
+        problem = layout.problem
+        is_likely = self._has_loaded and earlier and earlier.is_settled and not problem.fixed
+        if not (
+            is_likely
+            and is_narrow(problem.shape, problem.settings.rank)
+            and room.all_fits(view, layout.memory)
+        ):
+            return None
+        start = live_center.from_the_ledger(self._writer.record, layout)
+        return await epoch_start.serve(view, layout, start, is_early=True)
 
     async def _tend_blocks(self, on_running: Callable[[], None]) -> None:
         view, assignment = self._view, self._assignment

@@ -64,7 +64,9 @@ def _saved_rows(view: View, shard: int) -> Located | None:
     )
 
 
-async def serve(view: View, layout: Layout, start: Start, assignment: Assignment | None = None) -> Start:
+async def serve(
+    view: View, layout: Layout, start: Start, assignment: Assignment | None = None, *, is_early: bool = False
+) -> Start:
     if (loss := lost_version(view)) and not start.sources:
         raise Stall(loss)
     first_rows = generation_steps.starting_rows(view) if start.is_fresh else None
@@ -104,6 +106,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
             dictionaries if needs_warm else (),
             assigned.get(node),
             pieces if needs_warm else (),
+            is_early,
         )
 
     if assignment and start.sources and loss_of(layout.problem).by_counts:

@@ -147,6 +147,8 @@ class Serve(Request[None], frozen=True):
     """Of every mode but the slice mode, if the rows of `warm_start` have another job's labels."""
     assigned: AssignmentOrder | None = None
     warm_pieces: tuple[Located, ...] = ()
+    is_early: bool = False
+    """Whether another may take its place, if a search finds better rows."""
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):

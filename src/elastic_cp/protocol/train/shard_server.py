@@ -71,6 +71,7 @@ class Serving:
         self._turns = asyncio.Semaphore(PAGED_SHARDS_AT_ONCE)
 
     async def serve(self, request: m.Serve) -> None:
+        self._session.continued.clear()
         earlier: dict[str, EarlierRows] | None = None
         if request.warm_start:
             earlier = await self._session.store.load(request.warm_start, dict[str, EarlierRows])

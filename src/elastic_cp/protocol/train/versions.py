@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Score, Verdict
-from elastic_cp.model.prediction.interval import interval
+from elastic_cp.model.prediction.interval import HeldOut, interval
 from elastic_cp.model.scoring.objective import CLEARLY_WORSE, is_clearly_short
 from elastic_cp.protocol.assignment.range_assignment import Assignment, is_scored_whole
 from elastic_cp.protocol.core import placement, stored_format
@@ -30,7 +30,7 @@ from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import JobRecord, Layout, Manifest, Norms, State
 from elastic_cp.protocol.core.stored import Folder
-from elastic_cp.protocol.core.tasks import Signal, abandon, beside, every, first, now
+from elastic_cp.protocol.core.tasks import Signal, abandon, beside, both, every, first, now
 from elastic_cp.protocol.epochs import durability, thin_links
 from elastic_cp.protocol.epochs.fairness import SHARE_BESIDE_PRIORITY
 from elastic_cp.protocol.epochs.messages import Confirm, GetRoom
@@ -246,17 +246,25 @@ class Versions:
         view, layout = self._view, self._layout
         path, began, is_final = self._path(pin), now(), pin.verdict in FINAL_STATES
         is_previewed = is_final and previews.is_previewed(view.writer.record)
-        previewing = [self._make_preview(pin)] if is_previewed else []
         scoring = asyncio.ensure_future(self._score(pin))
-        try:
+
+        async def save() -> tuple[m.SavedShards, float]:
             with beside(self._name_holders(pin)):
-                outcomes = await every([*previewing, self._save_shards(pin, path, is_previewed)])
-            # Another round would add up the norms in another order.
-            norms, stored, took_s = outcomes[0].norms, outcomes[-1].stored, now() - began
-            sums, squares = _checked(norms)
-            shards = view.folder(path, [stored])
-            validated = await predictive_scores.terms(view, layout, pin.step, sums, is_final, scoring)
-            score = await scoring
+                return await self._save_shards(pin, path, is_previewed), now() - began
+
+        async def validate(shards: m.SavedShards | None) -> tuple[Mapping[int, Array], list[HeldOut]]:
+            """A preview's norms stand, since another round would add them up in another order."""
+            norms = (shards or await self._make_preview(pin)).norms
+            sums = _checked(norms)[0]
+            return norms, await predictive_scores.terms(view, layout, pin.step, sums, is_final, scoring)
+
+        try:
+            if is_previewed:
+                (norms, validated), (saved, took_s) = await both(validate(None), save())
+            else:
+                saved, took_s = await save()
+                norms, validated = await validate(saved)
+            shards, score = view.folder(path, [saved.stored]), await scoring
         finally:
             abandon(scoring)
         if not math.isfinite(score.loss):
@@ -269,7 +277,7 @@ class Versions:
         return replace(
             self._unscored(pin, shards, norms),
             score=score,
-            objective=view.cluster.numerics.objective(layout.problem, score.loss, sums, squares),
+            objective=view.cluster.numerics.objective(layout.problem, score.loss, *_checked(norms)),
             predictive_interval=interval(layout.baseline, score.loss, validated),
         )
 

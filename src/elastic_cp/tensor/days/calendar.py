@@ -114,7 +114,7 @@ def days_of(labels: pa.Array) -> Array | None:
 
 def are_months(days: Iterable[int]) -> bool:
     """Whether they stand for months, by their first days or their last, so that weekdays mean nothing."""
-    own = np.unique(np.fromiter(days, np.int64)).astype("datetime64[D]")
+    own = np.fromiter(set(days), np.int64).astype("datetime64[D]")  # `np.unique` would import `numpy.ma`.
     following = own + np.timedelta64(1, "D")
     return len(own) > 1 and any((each.astype("datetime64[M]") == each).all() for each in (own, following))
 
