@@ -78,7 +78,7 @@ class Leader:
             record=JobRecord(id="job", submitted_at=0, spec=self.spec), uncommitted=None
         )
         self.cluster = SimpleNamespace(
-            members=SimpleNamespace(known=lambda: NODES),
+            members=SimpleNamespace(known=lambda: NODES, speeds=SimpleNamespace(usual={})),
             allocation=SimpleNamespace(lessons=lambda _: Lessons(), has_stalled_on_a_share=lambda _: True),
             host=SimpleNamespace(me=None, threads=SimpleNamespace(quick=self._aside, compute=self._aside)),
         )
@@ -245,5 +245,5 @@ def test_those_of_a_fit_of_every_day_on_all_nodes(year, monkeypatch):
         await open_steps.open_blocks(view, inputs, grid, range(grid.blocks))
         return grid.blocks
 
-    assert view.run(load) == len(NODES)
+    assert view.run(load) == len(NODES) - 1  # One is spared for the leader.
     assert view.sent_bytes < MOST_BYTES and view.longest_step < MOST_LINES

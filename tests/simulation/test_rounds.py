@@ -89,10 +89,10 @@ def test_each_block_is_opened_where_its_files_lie(changes_leader):
             old.start()
             await asyncio.sleep(3 * rebalancer.CALM_S)
         counts, record = counted(world), await finished(world, await taps.fit())
-        assert record.layout.grid.blocks == 6 and counts["OpenWindow"] == 6 and not counts["GetParts"]
+        assert record.layout.grid.blocks == 7 and counts["OpenWindow"] == 7 and not counts["GetParts"]
         counts.clear()
         await finished(world, await refresh(taps))
-        assert counts["Rewrite"] == counts["OpenWindow"] == 6
+        assert counts["Rewrite"] == counts["OpenWindow"] == 7
 
     play(story, with_many_ranges())
 
@@ -106,7 +106,7 @@ def test_homes_are_unburdened_and_a_new_leader_changes_two_at_most(seed):
     leaders = draw.sample(nodes, 2)
     orders = [homes.in_order(draw.sample(nodes, len(nodes)), nodes, leader) for leader in leaders]
     for leader, order in zip(leaders, orders, strict=True):
-        assert len(set(order)) == len(order) == len(nodes) - len(nodes) // placement.NODES_A_SPARE
+        assert len(set(order)) == len(order) == len(nodes) - min(4, len(nodes) // placement.NODES_A_SPARE)
         assert set(order) <= set(placement.unburdened(nodes, leader))
     assert sum(one != other for one, other in zip(*orders, strict=True)) <= 2
 

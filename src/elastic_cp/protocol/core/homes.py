@@ -7,7 +7,6 @@ away or drained keep their places until they are forgotten. See journal/keeping-
 The spares of a large cluster have no range, so that every block of a fit can be opened where its files lie.
 """
 
-import math
 import zlib
 from collections.abc import Sequence
 
@@ -31,11 +30,9 @@ def in_order(
     if not (count := placement.spare_count(workers)):
         return workers
     serving = placement.ledger_nodes(workers)[: count - 1]
-    others = [node for node in workers if node not in serving]
-    free = others[:: -math.ceil(len(others) / (count - len(serving)))]
-    spares, able = {*serving, *free}, set(placement.unburdened(workers, leader))
-    stand_ins = filter(able.__contains__, free)
-    return [node if node in able else next(stand_ins, node) for node in workers if node not in spares]
+    *others, stand_in = (node for node in workers if node not in serving)
+    able = set(placement.unburdened(workers, leader))
+    return [node if node in able else stand_in for node in others]
 
 
 def range_of(name: str, low: int, high: int, count: int) -> int:

@@ -399,7 +399,8 @@ class Registry:
                 draft.values[key] = fixed = inputs
             return fixed
 
-        return await self._transact(key, plan)
+        has_added = bool(record.pin and record.spec and record.spec.add)
+        return await self._transact(key, plan, likely_absent=() if has_added else (key,))
 
     async def strip_inputs(self, record: JobRecord) -> None:
         """For the migration. Up to format 4 they had whole paths, and the filters of the job's dataset."""
@@ -616,11 +617,13 @@ class Registry:
 
         return await self._transact(key, plan)
 
-    async def _transact(self, name: str, plan: Callable[[_Draft], Awaitable[T]]) -> T:
+    async def _transact(
+        self, name: str, plan: Callable[[_Draft], Awaitable[T]], likely_absent: Container[str] = ()
+    ) -> T:
         """Repeats the plan until its draft is committed, or writes nothing. `name` is its main key."""
 
         async def guess(key: str) -> Entry | None:
-            return None if key.startswith("inputs/") else await self._peek(key)
+            return None if key in likely_absent else await self._peek(key)
 
         async def attempt() -> tuple[T] | None:
             await self._require_this_release()

@@ -6,6 +6,7 @@ from it in the same way. A tiny job keeps its models in memory, for as long as i
 """
 
 import asyncio
+import functools
 import itertools
 import math
 from collections.abc import Awaitable, Sequence
@@ -22,7 +23,7 @@ from elastic_cp.protocol.core.mesh import MOST_DIRECT_NODES
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Found, JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
-from elastic_cp.protocol.core.tasks import abandon, every, now
+from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.epochs.time_shares import left_but_for_s
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import messages as m
@@ -106,12 +107,11 @@ async def _search(view: View, layout: Layout, searchers: list[Searcher], blocks_
         await save()
     with_samples = [*nodes, *(node for node, opened in view.opened.items() if rank in opened.trials)]
     is_cut = _time_left_s(view, layout) == 0 and found.standings.generations > 0
-    await view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank))
     found = replace(found, standings=replace(found.standings, done=True), models=found.models[:1])
     if is_cut:
         text = f"rank {rank}: {continuation.CUT_SHORT}"
         await view.writer.write_soon(lambda record: view.writer.noted(record, text))
-    await save()
+    await both(view.each(with_samples, lambda _: m.EndSearch(view.epoch, rank)), save())
 
 
 async def _saved(view: View, model: Folder) -> Folder:
@@ -137,10 +137,9 @@ async def _continue(
     by_searcher = samples.counting_cuts(problem, layout.alike, [each.block for each in searchers])
     if {cut.block for cuts in by_searcher for cut in cuts}.intersection(stand_ins.away(view)):
         await blocks_back.wait()
+    settings = functools.partial(_setting, view, layout, shared_dictionaries(view, layout))
     calls = [
-        view.call(
-            node, m.Continue(view.epoch, _setting(view, layout, node, cuts, ()), rows, earlier, rescaling)
-        )
+        view.call(node, m.Continue(view.epoch, settings(node, cuts, ()), rows, earlier, rescaling))
         for (node, _), cuts in zip(searchers, by_searcher, strict=True)
     ]
     if layout.alike and problem.totals.nnz > samples.COUNTED:  # Any of the samples stand for the tensor.
@@ -185,7 +184,7 @@ async def _generation(
     found: Found,
 ) -> Found:
     standings, warm = found.standings, view.writer.record.warm_start
-    trials = _trials(view, layout, searchers, standings)
+    trials, dictionaries = _trials(view, layout, searchers, standings), shared_dictionaries(view, layout)
 
     async def run(searcher: Searcher, trial: Trial) -> float:
         node, block = searcher
@@ -198,7 +197,7 @@ async def _generation(
         own = samples.training_cuts(layout.problem, layout.alike, block, far)
         common = samples.validation_cuts(layout.problem, layout.alike)
         own, common = (stand_ins.put_in(cuts, found.absent, len(view.blocks)) for cuts in (own, common))
-        setting = _setting(view, layout, node, own, common)
+        setting = _setting(view, layout, dictionaries, node, own, common)
         request = m.RunTrial(
             view.epoch, standings.generations, trial, located, setting, _time_left_s(view, layout)
         )
@@ -241,6 +240,7 @@ async def _generation(
 def _setting(
     view: View,
     layout: Layout,
+    dictionaries: tuple[Located, ...],
     searcher: Member,
     training: tuple[samples.Cut, ...],
     validation: tuple[samples.Cut, ...],
@@ -251,7 +251,7 @@ def _setting(
         problem=layout.problem,
         schema=layout.schema,
         layer_sizes=layout.layer_sizes,
-        dictionaries=shared_dictionaries(view, layout),
+        dictionaries=dictionaries,
         warm_pieces=located_pieces(view),
         alike=layout.alike,
         training=training,

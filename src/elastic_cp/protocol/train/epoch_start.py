@@ -1,5 +1,6 @@
 """Begins an epoch: every block on a node, and every shard as of the latest saved version or a newer step."""
 
+import dataclasses
 import itertools
 
 from elastic_cp.model.losses import loss_of
@@ -69,7 +70,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
         raise Stall(loss)
     first_rows = generation_steps.starting_rows(view) if start.is_fresh else None
     warm_rows = view.inventory.locate(first_rows, 0) if first_rows else None
-    shards, relays = by_node(view.owners), Routes(view).of_shard
+    shards, routes = by_node(view.owners), Routes(view)
     warm = view.writer.record.warm_start
     dictionaries = (
         generation_steps.shared_dictionaries(view, layout) if warm and warm.rows == first_rows else ()
@@ -83,7 +84,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
             shard: m.ShardOrder(
                 view.inventory.locate(layout.dictionaries, shard),
                 _saved_rows(view, shard),
-                relays[shard],
+                routes.of_shard[shard],
                 tuple(start.snapshot.sequences[block] for block in layout.sharding.blocks_of(shard)),
                 (kept.node.address, kept.block) if (kept := start.sources.get(shard)) else None,
                 earlier=earlier.get(shard),
@@ -110,7 +111,7 @@ async def serve(view: View, layout: Layout, start: Start, assignment: Assignment
         await both(view.each(shards, request), _hand_momentum_out(view, start))
     else:
         await view.each(shards, request)
-    return start
+    return dataclasses.replace(start, routes=routes)
 
 
 async def _hand_momentum_out(view: View, start: Start) -> None:

@@ -27,6 +27,7 @@ from elastic_cp.protocol.epochs.messages import AsOf, Exchange
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.train import messages as m
+from elastic_cp.protocol.train.routes import Routes
 from elastic_cp.tensor.layout.ranges import Range, Stock, place_in
 
 
@@ -68,6 +69,8 @@ class Start:
     """By assigned block, where its private rows come from, in order."""
     late: Late | None = None
     """None if all workers start anew."""
+    routes: Routes | None = None
+    """Once the owners have been told them."""
 
     @property
     def is_fresh(self) -> bool:

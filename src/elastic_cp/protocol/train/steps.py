@@ -33,7 +33,7 @@ from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.live_center import Start
-from elastic_cp.protocol.train.routes import Routes, heads, kept_shards
+from elastic_cp.protocol.train.routes import heads, kept_shards
 
 _Calls: TypeAlias = list[tuple[Member, m.Apply | m.Hurry | m.BackUp]]
 
@@ -108,7 +108,8 @@ class Steps:
         self._last_steps = [0] * len(self._nodes)
         self._homes = [place.get(node.address) for node in view.blocks]
         self._owners = [view.owners_of([block]) for block in range(count)]
-        self._routes, self._heads = Routes(view), heads(view)
+        assert start.routes is not None
+        self._routes, self._heads = start.routes, heads(view)
         self._kept = kept_shards(view, layout.problem)
         self._refitted: set[int] = set()
         """The blocks whose workers have ended."""
