@@ -56,7 +56,12 @@ def test_only_the_hurried_period_and_one_without_passes_propose_nothing(
     threads = SimpleNamespace(compute=compute)
     working = worker.Working(
         SimpleNamespace(
-            scope=Scope(), threads=threads, periods=Periods(), blocks=blocks, subsets_of=mock.AsyncMock()
+            scope=Scope(),
+            threads=threads,
+            periods=Periods(),
+            blocks=blocks,
+            subsets_of=mock.AsyncMock(),
+            continued={},
         )
     )
     monkeypatch.setattr(worker, "Link", lambda *_: Link())

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
@@ -12,16 +11,15 @@ import msgspec
 
 from elastic_cp.client.api import warm_start
 from elastic_cp.client.api.description import Describer, Description
+from elastic_cp.client.api.history import events_of, history_of
 from elastic_cp.client.results.counts import with_changes
 from elastic_cp.client.results.draft import Draft
 from elastic_cp.client.results.layout import FACTORS, WANTED
 from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.similarity import similarities
 from elastic_cp.client.results.summary import (
-    Event,
     Fingerprint,
     FittedRank,
-    SavedVersion,
     Spread,
     Summary,
 )
@@ -147,18 +145,7 @@ def _compared(
 def write_part(path: Path, data: memoryview) -> None:
     """In place, since a failed export is thrown away whole. A file that is there is a node's, and whole."""
     with contextlib.suppress(FileExistsError), path.open("xb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-
-
-def history_of(record: JobRecord) -> list[SavedVersion]:
-    lines = [msgspec.structs.replace(line, rank=line.rank or record.rank) for line in record.versions]
-    return msgspec.convert(lines, list[SavedVersion], from_attributes=True)
-
-
-def events_of(record: JobRecord) -> list[Event]:
-    return msgspec.convert(record.events, list[Event], from_attributes=True)
+        shard_renderer.write_out(file, data)
 
 
 def _why_no_predictive_fit(exported: Exported) -> str | None:
