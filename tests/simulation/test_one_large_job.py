@@ -42,8 +42,8 @@ def test_an_add_that_finds_new_files_only_in_its_second_epoch_waits_for_its_turn
         await users.until(world, lambda: world.records[fit].state == "running")
 
         @plant(add_steps, "planned")
-        async def nothing_at_first(planned, view, dataset, notes):
-            return (None, notes) if view.epoch.number == 1 else await planned(view, dataset, notes)
+        async def nothing_at_first(planned, view, dataset, notes, listing):
+            return (None, notes) if view.epoch.number == 1 else await planned(view, dataset, notes, listing)
 
         @plant(Changing, "finish")
         async def fail_at_first(finish, changing):
