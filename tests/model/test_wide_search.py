@@ -21,11 +21,11 @@ def tensor():
 
 
 def lower_the_limits(monkeypatch):
-    for module in (tournament, row_groups, held_rows):
+    for module in (tournament, row_groups):
         monkeypatch.setattr(module, "WIDE_ROWS", 600)
     monkeypatch.setattr(row_groups, "BUSIEST", 300)
-    monkeypatch.setattr(held_rows, "LEAST_HELD", 200)
-    monkeypatch.setattr(held_rows, "MOST_HELD", 800)
+    monkeypatch.setattr(row_groups, "LEAST_HELD", 200)
+    monkeypatch.setattr(row_groups, "MOST_HELD", 800)
 
 
 def held_of(tensor, loss):

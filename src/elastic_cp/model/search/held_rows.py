@@ -12,23 +12,18 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
-from elastic_cp.model.search.row_groups import Grouping, busiest, in_one_group
+from elastic_cp.model.search.row_groups import Grouping, held_places, in_one_group
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.searcher import Searcher
-from elastic_cp.model.search.tournament import WIDE_ROWS, Trial, is_wide
+from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.training.slice_rows import selected
-
-LEAST_HELD, MOST_HELD = 1 << 12, 1 << 17
-"""Of each mode that is wide."""
-HELD_SQUARES = 0.9
-"""A signed loss gains from a row by about the square of its margin. The held rows have this part of those."""
 
 
 class HeldRows:
     def __init__(self, problem: Problem, margins: list[Array]) -> None:
         """`margins` are those of the modes other than the slice mode, over the whole tensor."""
         self._problem, self._margins = problem, margins
-        self.places = [busiest(margin, _count(problem, margin)) for margin in margins]
+        self.places = [held_places(problem, margin) for margin in margins]
         """By mode, the held rows in rising order."""
         self._cut = {n: held for n, held in enumerate(self.places) if len(held) < len(margins[n])}
 
@@ -50,22 +45,17 @@ class HeldRows:
 
     def _without_others(self, sample: Sample) -> Sample:
         block, sizes, mask = sample.block, list(sample.block.sizes), sample.block.mask
+        numbers = {
+            n: in_one_group(held, len(self._margins[n])).astype(block.indices.dtype)
+            for n, held in self._cut.items()
+        }
+        are_held = [(numbers[n] < len(held))[block.indices[:, n]] for n, held in self._cut.items()]
+        block = selected(block, np.all(are_held, axis=0))
         for n, held in self._cut.items():
-            numbers = in_one_group(held, len(self._margins[n])).astype(block.indices.dtype)
-            block = selected(block, numbers.take(block.indices[:, n]) < len(held))
-            block.indices[:, n] = numbers.take(block.indices[:, n])
+            block.indices[:, n] = numbers[n][block.indices[:, n]]
             sizes[mode := n + (n >= block.slice_mode)] = len(held)
             mask = mask and mask.taken(mode, held)
         return replace(sample, block=replace(block, sizes=tuple(sizes), mask=mask))
-
-
-def _count(problem: Problem, margin: Array) -> int:
-    if len(margin) <= WIDE_ROWS or not is_wide(problem):
-        return len(margin)
-    if not loss_of(problem).signed:
-        return min(len(margin), MOST_HELD)
-    squares = np.cumsum(np.square(np.sort(margin)[::-1] / margin.max()))
-    return int(np.clip(np.searchsorted(squares, HELD_SQUARES * squares[-1]) + 1, LEAST_HELD, MOST_HELD))
 
 
 class _WithLastRow:

@@ -9,7 +9,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.search.tournament import WIDE_ROWS
+from elastic_cp.model.losses import loss_of
+from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.tournament import WIDE_ROWS, is_wide
 from elastic_cp.model.solvers.cells import Cells, aligned
 from elastic_cp.model.solvers.chunks import slices_holding
 
@@ -17,6 +19,10 @@ GROUPS = 150
 """For each mode that has over four times as many rows."""
 BUSIEST = WIDE_ROWS // 2
 """Stay by themselves where the quiet rows are tied, in a wide mode."""
+LEAST_HELD, MOST_HELD = 1 << 12, 1 << 17
+"""The rows of a wide mode that a searcher holds."""
+HELD_SQUARES = 0.9
+"""A signed loss gains from a row by about the square of its margin. The held rows have this part of those."""
 DIMENSIONS = 16
 ROUNDS = 8
 """Of the power method, and then of k-means."""
@@ -76,12 +82,25 @@ def alike_rows_tied(sample: Block, margins: list[Array], random: np.random.Gener
 
 def quiet_rows_tied(sample: Block, margins: list[Array]) -> Grouping:
     large = {n: margin for n, margin in enumerate(margins) if len(margin) > WIDE_ROWS}
-    return Grouping(sample, margins, {n: in_one_group(busiest(m, BUSIEST), len(m)) for n, m in large.items()})
+    return Grouping(
+        sample, margins, {n: in_one_group(_busiest(m, BUSIEST), len(m)) for n, m in large.items()}
+    )
 
 
-def busiest(margin: Array, count: int) -> Array:
+def held_places(problem: Problem, margin: Array) -> Array:
+    """The rows of a shared mode that a searcher holds."""
+    if len(margin) <= WIDE_ROWS or not is_wide(problem):
+        return np.arange(len(margin))
+    if not loss_of(problem).signed:
+        return _busiest(margin, MOST_HELD)
+    squares = np.cumsum(np.square(np.sort(margin)[::-1] / margin.max()))
+    enough = int(np.searchsorted(squares, HELD_SQUARES * squares[-1])) + 1
+    return _busiest(margin, min(max(enough, LEAST_HELD), MOST_HELD))
+
+
+def _busiest(margin: Array, count: int) -> Array:
     """In rising order, so that the leading ones are still a fair sample. Of equal ones, the first."""
-    return np.sort(np.argsort(-margin, kind="stable")[:count]) if count < len(margin) else np.arange(count)
+    return np.sort(np.argsort(-margin, kind="stable")[:count])
 
 
 def in_one_group(apart: Array, size: int) -> Array:

@@ -20,16 +20,18 @@ from elastic_cp.model.mask import Mask
 from elastic_cp.model.paging import paged
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.search.giants import giants_in
+from elastic_cp.model.search.row_groups import held_places
 from elastic_cp.model.search.tournament import MOST_SEARCHERS, USUAL_RANK
 from elastic_cp.model.solvers.chunks import other_sizes, slices_holding
 from elastic_cp.model.training.masked_samples import for_a_trial
+from elastic_cp.model.training.slice_rows import selected
 
 TRAINING = (16, 2_000_000, 6_000_000)
 SIGNED_TRAINING = (10, 1_000_000, 4_000_000)
 VALIDATION = (4, 400_000, 6_000_000)
 """A sample's nonzeros: for each entry of the shared rows, at least, and at most. A trial takes a step on the
 common one before it is scored there. With a third as many, the trial that learns them by heart would win."""
-SIGNED_VALIDATION = (4, 1_500_000, 6_000_000)
+SIGNED_VALIDATION = (4, 1_500_000, 3_000_000)
 """Squares are far more uneven than counts, and it is on the common sample that a trial prunes."""
 LEAST_SCALE, LONG_SLICE, SMALL_TENSOR = 1 / 4, 12, VALIDATION[1]
 """See `scale_of_trials`. The last two are in nonzeros."""
@@ -236,8 +238,20 @@ def excerpt(problem: Problem, block: Block, all_margins: Sequence[Array], cut: C
     indices[at_events], values[at_events] = block.indices.take(events, axis=0), 1
     mask = block.mask and block.mask.taken(block.slice_mode, slices)
     taken_block = _block(block, block.sizes, taken, indices, values, mask)
-    scales = np.sqrt(scales) if loss.signed else scales
-    return Sample(taken_block, scales, places, lightening)
+    if loss.signed and not cut.whole:
+        taken_block = _at_held_rows(problem, taken_block, all_margins)
+    return Sample(taken_block, np.sqrt(scales) if loss.signed else scales, places, lightening)
+
+
+def _at_held_rows(problem: Problem, block: Block, margins: Sequence[Array]) -> Block:
+    """Without the entries that a searcher would drop (`held_rows.py`), as far as a block can tell."""
+    kept = []
+    for column, mode in enumerate(n for n in range(len(margins)) if n != problem.slice_mode):
+        if problem.grid[mode] == 1 and len(held := held_places(problem, margins[mode])) < len(margins[mode]):
+            kept.append(
+                np.bincount(held, minlength=len(margins[mode])).astype(bool)[block.indices[:, column]]
+            )
+    return selected(block, np.all(kept, axis=0)) if kept else block
 
 
 def _pool(cut: Cut, heavy: Array) -> tuple[Array | slice, Array | float]:
@@ -321,9 +335,10 @@ def assemble(
         [(_layer(problem, cut.block, mode) << 32) + np.arange(len(each.places)) for cut, each in excerpts]
     )
     order = np.lexsort((visits, places))
-    entries, lengths = _runs((np.cumsum(lengths) - lengths)[order], lengths[order]), lengths[order]
+    firsts, lengths = (np.cumsum(lengths) - lengths)[order], lengths[order]
     begins = np.flatnonzero(np.diff(visits[order], prepend=-1))
-    indices, values = indices.astype(kind, copy=False).take(entries, axis=0), values.take(entries)
+    indices = _copied_runs(indices.astype(kind, copy=False), firsts, lengths)
+    values = _copied_runs(values, firsts, lengths)
     slices = np.empty_like(order)
     slices[order] = np.repeat(np.arange(len(begins)), np.diff(begins, append=len(order)))
     mask = _joined_mask(problem, blocks, offsets, slices)

@@ -9,7 +9,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.prediction import held_out
 from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring import zeros
-from elastic_cp.model.search import held_rows, row_groups, samples
+from elastic_cp.model.search import row_groups, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS, may_be_wide
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import Survey
@@ -214,7 +214,7 @@ def _searching_bytes(extent: Extent, grid: Grid, settings: Settings, entry_bytes
         for sizes in (samples.TRAINING, samples.validation_sizes(settings))
     )
     row_bytes, work = 4 * settings.rank, SEARCH_WORK[0] * min(training + validation, SEARCH_WORK[1])
-    most = held_rows.MOST_HELD if may_be_wide(settings) else shared_rows
+    most = row_groups.MOST_HELD if may_be_wide(settings) else shared_rows
     held_sizes = [min(size, most) for mode, size in enumerate(shape) if mode != grid.slice_mode]
     if not loss_named(settings.loss).signed:
         # Rows are grouped before a trial has made its copies.
