@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.client.api.job import look_at, status_of
-from elastic_cp.protocol.access.export_files import keep_connected
+from elastic_cp.protocol.access.greetings import Greeter
 from elastic_cp.protocol.core import tree, tree_calls
 from elastic_cp.protocol.nodes.branch import Branch
 from tests.simulation import users
@@ -207,13 +207,20 @@ def test_a_node_that_vouches_for_the_dead_is_caught(plant):
         play(story, World(0, 9, width=3))
 
 
-def test_replies_that_are_mixed_up_on_their_way_are_caught(plant):
+@pytest.mark.parametrize("seed", range(3))
+def test_replies_that_are_mixed_up_on_their_way_are_caught(plant, seed):
+    async def story(world):
+        world.input_holders = [[f"m{number}"] for number in (1, 3, 5, 8)]  # So that the listings differ.
+        await finished(world, await users.submit(world, exchanges=2, grid=(BLOCKS, 1, 1)), 15)
+
+    play(story, World(seed, 9, width=3))
+
     @plant(tree_calls, "unpack")
     def shifted(unpack, data, kind):
         return unpack(data, kind)[:: -1 if kind is tree_calls.Replies else 1]
 
     with pytest.raises((Violation, AssertionError)):
-        play(lambda world: training(world, grid=(BLOCKS, 1, 1)), World(0, 9, width=3))
+        play(story, World(seed, 9, width=3))
 
 
 @scenario(machines=MACHINES, one_host=True)
@@ -251,12 +258,12 @@ async def test_a_waiting_client_connects_to_every_node_and_hears_of_the_end_at_o
             greeted.add(happening.place)
 
     world.watchers.append(note)
-    connecting = asyncio.create_task(keep_connected(world.control))
+    connecting = asyncio.create_task((greeter := Greeter(world.control)).run())
     ending = asyncio.ensure_future(world.when(written(lambda record: record.ended)))
     ending.add_done_callback(lambda _: ended_at.append(world.now))
     ended_at = []
     record = None
     while not (record := (await look_at(world.control, job, record))[0]).ended:
-        pass
+        greeter.heed(record)
     connecting.cancel()
     assert len(greeted) == MACHINES and world.now - ended_at[0] < 1

@@ -6,13 +6,12 @@ import os
 import shlex
 import time
 from collections.abc import Iterator, Mapping
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import elastic_cp
 from elastic_cp import submissions
 from elastic_cp.cli.output import answer, answer_json, answer_table, progress_line, say
-from elastic_cp.client.input_names import CLUSTER_VARIABLE
+from elastic_cp.client.input_names import CLUSTER_VARIABLE, DATASET
 from elastic_cp.client.status import OnStatus, Status
 from elastic_cp.client.time_left import TimeLeft
 from elastic_cp.client.wording import duration
@@ -77,7 +76,7 @@ def value_line(column: str | None) -> str:
     return f"value: the column {column}" if column else "value: no column, so each row counts 1"
 
 
-def showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
+def showing_stalls(cluster: str) -> "elastic_cp.Cluster":
     """Connects. A silent ledger then shows also before there is any status."""
 
     @functools.cache  # Each reason is said once.
@@ -88,7 +87,7 @@ def showing_stalls(cluster: Path) -> "elastic_cp.Cluster":
 
 
 @contextlib.contextmanager
-def watching(cluster: Path | None, *, fits: bool = True) -> Iterator[OnStatus]:
+def watching(cluster: str | None, *, fits: bool = True) -> Iterator[OnStatus]:
     """`cluster` is the standing cluster, where the job outlives this command."""
     began, time_left = time.monotonic(), TimeLeft()
     latest: Status | None = None
@@ -116,7 +115,7 @@ def watching(cluster: Path | None, *, fits: bool = True) -> Iterator[OnStatus]:
 
 def _unnamed_cluster(status: Status) -> str:
     default = os.environ.get(CLUSTER_VARIABLE)
-    if status.dataset and default:
+    if default and (status.dataset or any(own.startswith(DATASET) for own in status.inputs)):
         return default
     own = "a local one, started for this command"
     if not default:
@@ -125,14 +124,14 @@ def _unnamed_cluster(status: Status) -> str:
 
 
 @contextlib.contextmanager
-def advising(cluster: Path | None, *, fits: bool = True) -> Iterator[list[str]]:
+def advising(cluster: str | None, *, fits: bool = True) -> Iterator[list[str]]:
     """After an interrupt or a stall, names the job that was last submitted, or added to the list."""
     with submissions.collected() as jobs:
         try:
             yield jobs
         except (KeyboardInterrupt, SystemExit, Stalled):
             if jobs and cluster:
-                which = f"{jobs[-1]} --cluster {shlex.quote(str(cluster))}"
+                which = f"{jobs[-1]} --cluster {shlex.quote(cluster)}"
                 export = f"  export:    elastic-cp export {which} --out DIR\n" if fits else ""
                 say(
                     f"Job {jobs[-1]} stays on the cluster.\n"
@@ -165,6 +164,10 @@ def announce(summary: "Summary", folder: str, as_json: bool) -> None:
             answer(f"note: {note}")
         if summary.copies_on_one_host:
             answer("note: both saved copies were on one host")
+        if summary.omitted_modes:
+            say(f"note: the result is without {', '.join(summary.omitted_modes)}")
+        if few := len(summary.omitted_components):
+            say(f"note: it lacks {few} of the components, which a handful of riders make")
         answer(f"result: {folder}")
 
 

@@ -26,6 +26,7 @@ _LONG_RUN = 8
 """Entries. The end of a run is a branch that cannot be predicted, so short runs cost more than they save."""
 _ENTRIES_A_MASKED_CELL = 4
 """Annealing looks at the mask again after so many, which cost several times as much as the look."""
+_OF_SHARED_ROWS = ("rows", "counts", "spilled", "average", "proposal", "prior", "rows_observed")
 _MOST_JOINT_ROWS = 4096
 _PLACES_BEYOND = 1024
 """As in poisson.h."""
@@ -87,7 +88,7 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_void_p, "tables joint_counts places"),
         *_fields(ctypes.c_int64, "outer joint_rows"),
         ("joint_strides", ctypes.c_int64 * 7),
-        *_fields(ctypes.c_int64, "is_tabled decoded_first decoded_end"),
+        *_fields(ctypes.c_int64, "is_packed is_tabled decoded_first decoded_end"),
         ("annealing", ctypes.c_int64),
         ("powers", ctypes.c_double * 7),
         ("smoothing", ctypes.c_double * 7),
@@ -123,6 +124,8 @@ def column_sums(rows: Array, threads: int = 1) -> Array:
     """In float64."""
     if is_paged(rows):
         return np.asarray(sum(column_sums(piece, threads) for piece in pieces_of(rows)))
+    if not rows.strides[1]:
+        return np.full(rows.shape[1], rows[:, :1].sum(dtype=np.float64))
     rows, sums = _readable(rows), np.zeros(rows.shape[1])
     _library().poisson_column_sums(*_place(rows), *rows.shape, threads, sums.ctypes.data)
     return sums
@@ -239,6 +242,7 @@ class Kernel:
 
     def _put(self, name: str, terms: Iterable[Term], floor: float = 0.0) -> None:
         self._provide(name)
+        self._state.is_packed = False
         for out, term in zip(self._by_mode(name), terms, strict=True):
             mixed(term, least=floor / math.sqrt(len(out) or 1), out=out, threads=self._state.threads)
 
@@ -292,12 +296,20 @@ class Kernel:
             )
         state.tables = self._arrays["tables"].ctypes.data
 
-    def set_shared(self, shared: Sequence[Array]) -> None:
+    def release(self) -> None:
+        """Lets go of the arrays of shared rows, between periods. Views of them stay valid."""
+        for name in self._arrays.keys() & _OF_SHARED_ROWS:
+            setattr(self._state, name, None)
+            del self._arrays[name]
+        self._state.in_batch = self._state.unspilled = 0
+
+    def set_shared(self, shared: Sequence[Array], sums: Sequence[Array] = ()) -> None:
         """Makes them the replica, which is all that `refit` and `progress_estimate` need.
 
-        Their scales do not matter.
+        Their scales do not matter. `sums` are those of their columns, if they are known.
         """
-        scales = [math.sqrt(len(rows)) / (column_sums(rows, self._state.threads) + 1e-30) for rows in shared]
+        sums = sums or [column_sums(rows, self._state.threads) for rows in shared]
+        scales = [math.sqrt(len(rows)) / (own + 1e-30) for rows, own in zip(shared, sums, strict=True)]
         self._put("rows", zip(shared, scales, strict=True), ROW_FLOOR)
 
     def expose_slices(self, observed: Array | None) -> None:
@@ -353,6 +365,7 @@ class Kernel:
     def borrow_shared(self, other: "Kernel") -> None:
         """Refits against the very replica of a kernel for other slices."""
         self._attach(rows=other._arrays["rows"])
+        self._state.tables = None  # They would not follow its changes.
 
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:
         """Begins a period. The block's expected counts by the center are `shared[m] * scales[m]`."""

@@ -28,7 +28,7 @@ from elastic_cp.protocol.access import job_trace, sights
 from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
 from elastic_cp.protocol.access.early_export import Abandoned, EarlyExport, Previewed, watch_for_a_preview
 from elastic_cp.protocol.access.export_files import export as export_files
-from elastic_cp.protocol.access.export_files import keep_connected
+from elastic_cp.protocol.access.greetings import Greeter
 from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
 from elastic_cp.protocol.access.leader_link import LEAST_TIMEOUT_S
 from elastic_cp.protocol.access.overview import unended_jobs
@@ -77,10 +77,7 @@ class Job:
     def trace(self, out: Location) -> list[str]:
         """Writes the job's timeline as JSON that Perfetto opens. Returns the nodes that did not answer."""
         trace = self._run(job_trace.trace(self._control, self.id))
-        if (path := Path(out)).is_char_device() or path.is_fifo():
-            path.write_bytes(msgspec.json.encode(trace))
-        else:
-            write_whole(path, msgspec.json.encode(trace), _is_trace, "trace")
+        write_trace(out, msgspec.json.encode(trace))
         return list(trace["metadata"]["missing_nodes"])
 
     def wait(self, *, stall_timeout: float = STALL_TIMEOUT_S, on_status: OnStatus | None = None) -> Status:
@@ -200,8 +197,12 @@ class Job:
         """`wait`, then `export`. This is sooner, since it works on the export while it waits."""
         with objects.patience(stall_timeout):
             check_destination(out, overwrite)
-        describer = Describer(self._control, several(omit), stall_timeout)
+        describer, greeter = Describer(self._control, several(omit), stall_timeout), Greeter(self._control)
         export = partial(self._export, out, None, describer, overwrite, stall_timeout, began, on_status)
+
+        def prepare(record: JobRecord) -> None:
+            describer.heed(record)
+            greeter.heed(record)
 
         def wait(heed: Callable[[JobRecord], None], *, until_previewed: bool = False) -> Status:
             status = self._wait(stall_timeout, on_status, heed, until_previewed=until_previewed)
@@ -210,8 +211,8 @@ class Job:
 
         with self._bridge.meanwhile(describer.until_cancelled()):
             try:
-                with self._bridge.meanwhile(keep_connected(self._control)):
-                    ended = wait(describer.heed, until_previewed=True)
+                with self._bridge.meanwhile(greeter.run()):
+                    ended = wait(prepare, until_previewed=True)
             except Previewed as news:
                 early = news.export
             else:
@@ -310,6 +311,13 @@ class Job:
 
     def _status(self, record: JobRecord) -> Status:
         return self._run(status_of(self._control, record))
+
+
+def write_trace(out: Location, trace: bytes) -> None:
+    if (path := Path(out)).is_char_device() or path.is_fifo():
+        path.write_bytes(trace)
+    else:
+        write_whole(path, trace, _is_trace, "trace")
 
 
 def _is_trace(path: Path) -> bool:

@@ -13,7 +13,6 @@ from typing import Any
 
 from elastic_cp import objects
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.cluster.network import addresses, sockets
 from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
@@ -30,6 +29,10 @@ from elastic_cp.tensor.source import InputFile
 START_PATIENCE_S = 30.0
 """For this machine's own nodes, since a timer may start a command beside them."""
 _CHOOSE = "--upload fits this machine's files alone, and --no-upload the cluster's"
+
+
+class OnlyHere(InputError):
+    """This machine has all of the input, and the nodes lack some."""
 
 
 class Comparison:
@@ -78,10 +81,10 @@ class Comparison:
         self._require_no_more(searches, lacking, config.file.declaration())
         return files
 
-    def require_seen(self) -> None:
+    def require_seen(self, config: ClusterConfig) -> None:
         """For work that sends nothing. It will itself find the machines that are down."""
         if self._own and (lacking := self._lacking(found := self._look())) and not found.is_open:
-            raise InputError(
+            raise (OnlyHere if self.files_to_send(config) else InputError)(
                 f"only this machine has {some(lacking, 1)}, and the nodes must see all of the input. "
                 "Copy it into one of the cluster's data folders, or leave out --cluster"
             )
@@ -122,6 +125,8 @@ class Comparison:
 
     def _own_among(self, machines: set[str]) -> list[str]:
         nodes = [node.member for node in self._run(self._control.nodes())] if machines else []
+        from elastic_cp.cluster.network import addresses, sockets  # A gateway's client cannot import them.
+
         mine = (node for node in nodes if addresses.is_mine(sockets.split_address(node.address)[0]))
         return sorted(machines.intersection(node.machine for node in mine))
 

@@ -14,7 +14,6 @@ A node never touches another folder that is put at its folder's path, such as a 
 import asyncio
 import contextlib
 import errno
-import fcntl
 import os
 import shutil
 import threading
@@ -63,7 +62,7 @@ def occupant(folder: Path) -> Member | None:
     """The node that runs in the folder now."""
     try:
         with open(folder / "lock", "rb") as lock:
-            if files.try_lock(lock.fileno(), fcntl.LOCK_SH):
+            if files.try_lock(lock.fileno(), is_shared=True):
                 return None
             return msgspec.json.decode(lock.read(), type=Member)
     except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
@@ -112,6 +111,22 @@ class FolderDisk:
                 file.seek(offset)
                 return file.read(size)
 
+        return await self._if_there(read, name)
+
+    async def read_extents(self, name: str, extents: Sequence[tuple[int, int]]) -> bytes | memoryview | None:
+        def read(path: Path) -> memoryview:
+            import numpy as np  # Commands import this module. A bytearray would first be filled with zeros.
+
+            room, filled = np.empty(sum(size for _, size in extents), np.uint8).data, 0
+            with open(path, "rb") as file:
+                for offset, size in extents:
+                    file.seek(offset)
+                    filled += file.readinto(room[filled : filled + size])
+            return room[:filled]
+
+        return await self._if_there(read, name)
+
+    async def _if_there(self, read: Callable[[Path], T], name: str) -> T | None:
         try:
             return await self._off_loop(read, self._locate(name))
         except (FileNotFoundError, NotADirectoryError):

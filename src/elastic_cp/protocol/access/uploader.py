@@ -21,6 +21,7 @@ from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S, RollCall
 from elastic_cp.protocol.storage import pieces, small_files
 from elastic_cp.protocol.storage.messages import Put, ReplicaHolder
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES, replicate
+from elastic_cp.tensor import earlier_pieces
 from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
@@ -64,7 +65,9 @@ class Uploader:
         nodes: Callable[[], Awaitable[list[NodeStatus]]],
         stall_timeout_s: float | None = None,
         on_stall: OnStall | None = None,
+        content_of: Callable[[InputFile], bytes] | None = None,
     ) -> None:
+        self._content_of = content_of or whole_content
         self._stall_timeout_s, self._on_stall = stall_timeout_s, on_stall
         self._network, self._ask_for_nodes = network, nodes
         self._nodes: list[NodeStatus] = []
@@ -75,16 +78,20 @@ class Uploader:
         self._start = zlib.crc32(job.encode())  # Or the first node would read every job's input.
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
-        name, data = f"{stored_format.upload_path(job)}/{index}-{Path(file.path).name}", whole_content(file)
+        name, data = (
+            f"{stored_format.upload_path(job)}/{index}-{Path(file.path).name}",
+            self._content_of(file),
+        )
         return Upload(file, name, await self._send(name, stored_format.as_array(data)))
 
     async def send_warm_start(
         self, job: str, modes: Sequence[str], rows: Mapping[str, EarlierRows], sums: Sums | None
     ) -> WarmStart:
         path = f"{job}/warm"
-        files = [stored_format.pack(dict(rows)), *([stored_format.pack(sums)] if sums else [])]
+        first, pieces = earlier_pieces.cut(rows)
+        files = map(stored_format.pack, [first, *([sums] if sums else []), *pieces])
         stored = [await self._send(f"{path}/{index}", data) for index, data in enumerate(files)]
-        return WarmStart(tuple(modes), Folder(path, tuple(stored)))
+        return WarmStart(tuple(modes), Folder(path, tuple(stored)), len(pieces))
 
     async def send_lists(self, job: str, spec: Spec, lists: label_files.JobLists) -> Folder:
         path = f"{job}/{label_files.folder_name(label_files.LISTS, spec)}"

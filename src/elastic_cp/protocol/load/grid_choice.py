@@ -33,6 +33,8 @@ from elastic_cp.tensor.stored.columns import range_grid
 
 SURVEYED_PIECES = 32
 FINE_BLOCKS_A_NODE, FINE_BLOCK_ROWS, MOST_FINE_BLOCKS = 4, 1_000_000, 512
+FEW_NODES = 32
+"""Among more, a lost node's share is too small for the others to begin again, or to take second blocks."""
 BUILT_WEIGHT = 0.2
 """What is left to do for a block that has all its rows, as a share of what a lost one needs."""
 FAR_WEIGHT = 1.5
@@ -63,11 +65,21 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
     )
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
-        view.blocks = placement.place_blocks(grid.blocks, view.workers, held, {})
+        place_again(view, grid, held, {})
         if _is_fine(view, inputs, grid):
             spread_the_lost(view, grid, left_to_do(view, grid), _tiles_of(inputs, grid))
         check_least_room(view, inputs, grid)
     return grid
+
+
+def place_again(
+    view: View, grid: Grid, held: Mapping[int, Sequence[Member]], on_disk: Mapping[int, Sequence[Member]]
+) -> None:
+    """The leader and the ledger's hosts take a lost block only if no other node is idle."""
+    able = {*view.unburdened, *(node for nodes in held.values() for node in nodes)}
+    takers = [node for node in view.workers if node in able]
+    takers = takers if grid.blocks <= len(takers) else view.workers
+    view.blocks = placement.place_blocks(grid.blocks, takers, held, on_disk)
 
 
 def finer(view: View, inputs: Inputs, grid: Grid) -> Grid | None:
@@ -111,7 +123,7 @@ def _fine_count(view: View, inputs: Inputs, grid: Grid) -> int:
     )
     is_plain = not (spec.grid or grid.bounds or spec.change) and grid.threads == 1
     has_private_slices = grid.counts[grid.slice_mode] == grid.blocks
-    return count if is_plain and has_private_slices and count >= 2 * workers else 0
+    return count if is_plain and has_private_slices and count >= 2 * workers and workers <= FEW_NODES else 0
 
 
 def _is_fine(view: View, inputs: Inputs, grid: Grid) -> bool:
@@ -220,12 +232,12 @@ def place_ranges(
     """For a dataset with these files."""
     workers = block_placement.workers_to_cut_for(view) or view.workers
     spec, takers = view.spec, placement.unburdened(workers, view.cluster.host.me)
-    count = _block_count(view, len(takers), rows)
+    most = min(len(takers), len(ranges.all_homes(view)))
+    count = _block_count(view, most, rows)
     if spec.change:
         if spec.inputs:
             extent.require_room(spec.change, files, lost_files)
-        most = min(len(takers), extent.MOST_RANGES)
-        count = _block_count(view, most, extent.rows_a_week(files, rows))
+        count = _block_count(view, extent.most_ranges(most, files), extent.rows_a_week(files, rows))
     grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)
     block_placement.note_cut(view, workers, grid.blocks)
     held = {block: list(nodes) for block, nodes in shuffle_steps.drafted(view)[grid].items()}

@@ -8,7 +8,7 @@ shows that at no cost, but also counts the waits for a disk. So a machine that s
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ PLAINLY_SLOW = 1 / 8
 UNANSWERED = 0.04
 """The figure of a machine that has yet to end a trial."""
 LEAST_MACHINES = 3
+KEPT_WEIGHT = 0.7
 LAGS_FOR_S = 5.0
 TRY_EVERY_S = 10.0
 
@@ -52,8 +53,11 @@ class Speeds:
         self._latest: dict[str, tuple[Member, float]] = {}
         self._lagged_at: dict[str, float] = {}
         self._tried_at: dict[str, float] = {}
+        self._asked_at: dict[str, float] = {}
         self.latest: dict[str, float] = {}
         """By machine: its share of the usual speed at ordinary work."""
+        self.usual: dict[str, float] = {}
+        """The same as a moving mean, over all jobs."""
         self.unheard: set[Member] = set()
         """Late with an answer, and not tried since. One that is given up meanwhile may return as slow."""
         self.lead_was_handed_over = False
@@ -62,6 +66,12 @@ class Speeds:
         self.paces: dict[Member, float] = {}
         """Of those that have lately trained at an unusual pace, over the usual one."""
 
+    def begin_asking(self, nodes: Sequence[Member], now: float, gap_s: float) -> bool:
+        """False if other jobs have asked all these nodes lately. Each job would otherwise add its calls."""
+        if is_due := any(now - self._asked_at.get(node.id, -math.inf) >= gap_s for node in nodes):
+            self._asked_at |= dict.fromkeys((node.id for node in nodes), now)
+        return is_due
+
     def note(self, speeds: Mapping[Member, float], now: float) -> None:
         """Of ordinary work. Nodes that wait for a slow one have none, so their earlier speeds count."""
         self._latest |= {node.id: (node, speed) for node, speed in speeds.items()}
@@ -69,6 +79,8 @@ class Speeds:
         if len({node.machine for node in latest}) >= LEAST_MACHINES:
             for machine, share in shares(speeds, latest).items():
                 self.latest[machine] = share
+                earlier = self.usual.get(machine, share)
+                self.usual[machine] = KEPT_WEIGHT * earlier + (1 - KEPT_WEIGHT) * share
                 self._lagged_at[machine] = now if share < SLOW_SHARE else -math.inf
 
     def lags(self, machine: str, now: float) -> bool:

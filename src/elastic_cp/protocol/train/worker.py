@@ -30,7 +30,7 @@ from elastic_cp.protocol.epochs.messages import Exchange
 from elastic_cp.protocol.epochs.periods import Outcome, Period, Worker
 from elastic_cp.protocol.epochs.session import KeptRows, Session, Span
 from elastic_cp.protocol.train import messages as m
-from elastic_cp.protocol.train.layers import subsets_of
+from elastic_cp.protocol.train.earlier_version import take_continued
 from elastic_cp.protocol.train.link import Link, Reading
 from elastic_cp.protocol.train.owner import Rows, in_memory
 from elastic_cp.protocol.train.predictive_scores import stopped_after
@@ -52,7 +52,7 @@ class Working:
 
     async def work(self, request: m.Work) -> None:
         session, block = self._session, request.block
-        link = self._links[block] = Link(session, request, await subsets_of(session, request.problem, block))
+        link = self._links[block] = Link(session, request, await session.subsets_of(request.problem, block))
         self._started.notify()
         if request.goes_on:
             earlier = session.periods.by_block[block].worker
@@ -69,13 +69,17 @@ class Working:
             first.factors[mode] = (await worker.scope.outcome(worker.refitting))[mode]
         await link.start_from(first, worker.replica.momentum)
         worker.refitting = None
-        while (plan := worker.plan) and worker.training:
-            proposals, report, tally = await worker.scope.outcome(worker.training)
-            if report.entries and report.seconds and not plan.refit:
-                session.paces = [*session.paces[-2:], report.entries / report.seconds]
-            prompt = plan.barrier or plan.prompt
-            plan, factors = await link.exchange(proposals, report, tally=tally, prompt=prompt)
-            self._begin_period(link, worker, plan, factors)
+        del first
+        while worker.plan and worker.training:
+            await self._exchange(link, worker, worker.plan, await worker.scope.outcome(worker.training))
+
+    async def _exchange(self, link: Link, worker: Worker, plan: Plan, outcome: Outcome) -> None:
+        """And begins the next period, beside which the proposals are no longer kept."""
+        session, (proposals, report, tally) = self._session, outcome
+        if report.entries and report.seconds and not plan.refit:
+            session.paces = [*session.paces[-2:], report.entries / report.seconds]
+        prompt = plan.barrier or plan.prompt
+        self._begin_period(link, worker, *await link.exchange(proposals, report, tally=tally, prompt=prompt))
 
     async def _new_worker(self, link: Link) -> tuple[Worker, Reading]:
         """With its first period begun, and the rows that it has read."""
@@ -87,6 +91,8 @@ class Working:
         is_in_memory = not is_paged(session.blocks[work.block].block.indices)
         if is_paged(factors[mode]) and is_in_memory:
             factors[mode] = await session.threads.compute(lambda: np.asarray(factors[mode]))
+        if session.continued and (own := await take_continued(session, work.block, mode)) is not None:
+            cast(CountingReplica, replica).begin_from(own)
         link.inherit_momentum(replica.momentum)
         if work.inherits:
             assert inherited is not None
@@ -225,7 +231,7 @@ class Working:
     async def _entries(self, problem: Problem, index: int) -> tuple[Block, list[Array]]:
         """The block and its margins, numbered by the rows that it holds."""
         session = self._session
-        subsets, held = await subsets_of(session, problem, index), session.blocks[index]
+        subsets, held = await session.subsets_of(problem, index), session.blocks[index]
         if not subsets:
             return held.block, held.margins
         renumber = functools.partial(thinned, held.block, held.margins, subsets)
