@@ -30,8 +30,6 @@ from elastic_cp.model.solvers.units import ridge_for_counts
 from elastic_cp.model.training.slice_rows import margins_of, slice_totals
 
 INNER = Inner(8, 0.05)
-REVISIT = Inner(3, 0.05, floor=0.05)
-"""For a slice that starts from its last visit's row, in a sample that is gone through many times."""
 MEMORY_PER_ROW = 5
 LEAST_MEMORY, MOST_MEMORY = 30_000, 800_000
 """The running average's memory is in nonzeros."""
@@ -221,20 +219,9 @@ class _Oven:
     ) -> list[Array]:
         kernel = self.kernel(self._sample, counts, heat, self.memory)
         kernel.seek(self._cursor)
-        step, entries = (
-            math.ceil(max(self.memory, min(self.memory / self.contrast, LEAST_MEMORY))),
-            len(self._sample.values),
-        )
-        slices, rank = len(self._sample.starts) - 1, counts[0].shape[1]
-        # The rows of short slices would outweigh the sample.
-        if revisits := memories * step > 2 * entries > slices * rank and not self._sample.mask:
-            own = np.ones((slices, rank), np.float32)
-            kernel.set_slices(own, np.ones(rank), own)
-        for done in range(0, memories * step, step):
-            if revisits and done >= entries:
-                kernel.set_inner(REVISIT._replace(tolerance=REVISIT.tolerance * self.precision), self._ridge)
+        for _ in range(memories):
             if not stopped():
-                kernel.advance(step)
+                kernel.advance(math.ceil(max(self.memory, min(self.memory / self.contrast, LEAST_MEMORY))))
         self._cursor = kernel.cursor
         return kernel.finish().averages
 
