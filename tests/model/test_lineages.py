@@ -30,7 +30,7 @@ def test_every_lineage_goes_on_in_the_way_that_has_suited_the_best():
 
 @pytest.mark.parametrize(
     ("rank", "searchers", "generations"),
-    [(32, 5, 4), (6, 5, 4), (64, 5, 2), (32, 8, 3), (32, 32, 2), (6, 32, 2)],
+    [(32, 5, 4), (6, 5, 8), (64, 5, 2), (32, 8, 3), (32, 32, 2), (6, 32, 2)],
 )
 def test_few_searchers_go_on_for_longer_than_many(rank, searchers, generations):
     problem = Problem(settings=Settings(rank=rank), shape=(9, 9), grid=(1, 1), slice_mode=0, totals=TOTALS)

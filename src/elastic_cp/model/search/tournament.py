@@ -34,6 +34,8 @@ MANY = 12
 """So many trials side by side are worth the third generation. The first heats then reach further down."""
 WIDE_ROWS = 1 << 15
 """A shared mode with more makes every trial dear, and further trials gain little."""
+SMALL = 50_000
+"""Nonzeros. On fewer, optima differ more and trials cost little, so low ranks get up to twice as many."""
 LARGE = 50_000_000
 """Nonzeros. Few nodes take longer to train on more than to search, so their trials count the least too."""
 MOST_COSTLY_THREADS = 8
@@ -102,8 +104,9 @@ def is_wide(problem: Problem) -> bool:
 def budget_of(problem: Problem) -> Budget:
     if is_wide(problem):
         return Budget(1, 3, 2)  # A lone searcher tries with groups and without, and goes on from the better.
-    cost = max(problem.settings.rank / USUAL_RANK, 1) * min(problem.threads, MOST_COSTLY_THREADS)
-    return Budget(ENOUGH[0] / cost, ENOUGH[1] / cost * (2 if problem.totals.nnz > LARGE else 1))
+    least = 1 / 2 if problem.totals.nnz <= SMALL else 1
+    cost = max(problem.settings.rank / USUAL_RANK, least) * min(problem.threads, MOST_COSTLY_THREADS)
+    return Budget(ENOUGH[0] / max(cost, 1), ENOUGH[1] / cost * (2 if problem.totals.nnz > LARGE else 1))
 
 
 def choose_trials(problem: Problem, standings: Standings, searchers: int) -> list[Trial]:
