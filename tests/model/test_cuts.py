@@ -84,3 +84,11 @@ def test_cuts_end_once_they_would_hold_the_center_back_or_miss_busy_slices(with_
 def test_nobody_is_hurried_until_nine_in_ten_are_ready():
     assert cuts.due_at([1.0] * 17, 20, 0.0) == cuts.due_at([1.0] * 8, 9, 0.0) == math.inf
     assert cuts.due_at([1.0] * 17 + [2.0, 2.1], 20, 0.0) == pytest.approx(2.2)
+
+
+def test_a_cut_that_lags_too_much_is_followed_by_a_whole_pass_even_at_rest():
+    at_rest = fitted(Job, tensor(), {}).factors()
+    job = HurriedJob(tensor(), Settings(rank=RANK), at_rest, 1e-3, 1e-5, {3: 3.0}, searchers=0)
+    while not job.cut:
+        job.step()
+    assert job.verdict is Verdict.CONTINUE and not (job.controller.plan.refit or job.controller.plan.brief)

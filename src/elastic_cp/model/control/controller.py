@@ -491,7 +491,7 @@ class Controller:
         """
         is_cheap = self._is_em and self._problem.has_private_slices and not self._memory.guessed
         is_whole = len(tally.work) == self._problem.blocks and not self.plan.refit
-        if not (self.stage is Stage.TRAIN and is_cheap and is_whole and tally.precise):
+        if not (self.stage is Stage.TRAIN and is_cheap and is_whole and cuts.are_harmless(tally)):
             return False
         if self._has_long_passes():
             residual, whole = self._progress_estimates.residual, self._memory.whole

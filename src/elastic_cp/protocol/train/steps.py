@@ -262,7 +262,8 @@ class Steps:
                     wait_s = min(wait_s, hurry_s)
                 elif hurried_in < self.step:
                     hurried_in = self.step
-                    self._outbox.put_nowait(self._hurries(self._arrivals))
+                    with span("cut passes short", blocks=len(self.sequences) - len(self._arrivals)):
+                        self._outbox.put_nowait(self._hurries(self._arrivals))
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
             tally, self._tallies, self._arrivals = Tally.add(self._tallies), [], {}
