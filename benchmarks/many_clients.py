@@ -1,6 +1,6 @@
 """Many clients ask small questions of one dataset at once, and every answer is worked out again.
 
-    python -m benchmarks.many_clients FOLDER load --clients 200 [--kill leader]
+    python -m benchmarks.many_clients FOLDER load --clients 200 [--kill leader] [--gateways 2 [--stripped]]
     python -m benchmarks.many_clients FOLDER burst --clients 200
     python -m benchmarks.many_clients FOLDER history --jobs 100000 [--kept]
 
@@ -9,10 +9,12 @@ The cluster has three ledger hosts and some machines of one node, each on a loop
 asks the nth question 1/n as often as the first. `--kill` ends a machine a third into the run. In a `burst`
 all submit once at the same moment. `history` measures the load, writes the ids of
 deleted jobs into the ledger, or with `--kept` copies of a finished job's record, and measures the idle
-leader and the load again.
+leader and the load again. With `--gateways` each client has a token. It sees private labels, so that the loss
+can be worked out, unless the results are `--stripped`.
 """
 
 import argparse
+import contextlib
 import itertools
 import json
 import multiprocessing
@@ -37,11 +39,13 @@ from elastic_cp.cluster.processes.parent_process import DEFAULT_ENTRY
 from elastic_cp.protocol.core.registry import _page_of, encode
 from tests.cluster.machines import Machine, Machines
 from tests.cluster.waiting import eventually
+from tests.gateway.site import Gateway
 
 MONDAY, WEEKS, TAPS_A_WEEK, STATIONS, RANK = date(2025, 3, 3), 4, 100_000, 60, 4
 HOURS = {"hour-of-week": 168, "hour": 24}
 IDLE_S = 120
 """Each periodic chore of a fresh cluster comes once in that time."""
+ACCESS = "gateways.json"
 FORK = multiprocessing.get_context("fork")
 
 
@@ -89,6 +93,9 @@ def is_right(answer: Answer, folder: Path, taps: dict[str, np.ndarray]) -> bool:
         np.ravel_multi_index(columns, shape := (TAPS_A_WEEK, 60, 168)), return_counts=True
     )
     said = json.loads((folder / answer.job / "result.json").read_text())
+    is_its_tensor = (said["job"], said["nnz"], said["total"]) == (answer.job, len(cells), counts.sum())
+    if said["omitted_modes"]:
+        return is_its_tensor
     rates = total = np.array(said["weights"])
     for mode, labels in zip(said["modes"], np.unravel_index(cells, shape), strict=True):
         table = pq.read_table(folder / answer.job / "factors" / mode)
@@ -96,7 +103,6 @@ def is_right(answer: Answer, folder: Path, taps: dict[str, np.ndarray]) -> bool:
         factor[table["label"].to_numpy()] = np.column_stack([table[f"c{r}"] for r in range(RANK)])
         rates, total = rates * factor[labels], total * factor.sum(axis=0)
     loss = total.sum() - counts @ np.log(rates.sum(axis=1) + said["epsilon"])
-    is_its_tensor = (said["job"], said["nnz"], said["total"]) == (answer.job, len(cells), counts.sum())
     return is_its_tensor and abs(loss - said["loss"]) < 1e-6 * abs(loss)
 
 
@@ -118,6 +124,9 @@ def ask(cluster: Cluster, name: str, question: Question, results: Path | None) -
 def analyst(number: int, path: Path, seconds: float, results: Path | None, gates, answers) -> None:
     draw, (may_connect, all_ready) = random.Random(number), gates
     may_connect.wait()
+    if (access := path.with_name(ACCESS)).exists():
+        path, tokens = json.loads(access.read_text())
+        os.environ["ELASTIC_CP_TOKEN"] = tokens[number]
     with Cluster(path) as cluster:
         all_ready.wait()
         until, found = time.monotonic() + seconds, []
@@ -159,7 +168,7 @@ def leader_of(cluster: Cluster):
     return next(node for node in cluster.nodes() if "coordinator" in node.roles)
 
 
-def core_seconds(machines: Machines, crowd: Crowd, leader_pid: int) -> Counter[str]:
+def core_seconds(machines: Machines, crowd: Crowd, leader_pid: int, gateways) -> Counter[str]:
     """So far, of the processes that still run."""
     spent = Counter[str]()
     for process in (each for machine in machines if machine.process for each in machine.processes()):
@@ -167,22 +176,25 @@ def core_seconds(machines: Machines, crowd: Crowd, leader_pid: int) -> Counter[s
             "leader" if process.pid == leader_pid else "etcd" if process.name() == "etcd" else "other nodes"
         )
         spent[kind] += sum(process.cpu_times()[:2])
+    spent["gateways"] = sum(sum(psutil.Process(each.process.pid).cpu_times()) for each in gateways)
     spent["clients"] = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in crowd.pids())
     return spent
 
 
 def load(crowd: Crowd, options, machines: Machines, cluster: Cluster, taps) -> bool:
     leader = leader_of(cluster)
-    if options.kill:
+    if options.kill == "gateway":
+        threading.Timer(options.seconds / 3, options.serving[0].process.kill).start()
+    elif options.kill:
         victim = next(
             m for m in machines if m.nodes and (m.name == leader.machine) == (options.kill == "leader")
         )
         threading.Timer(options.seconds / 3, victim.kill).start()
         cores = psutil.Process(victim.process.pid).cpu_affinity()
         threading.Timer(options.seconds / 3 + 20, start_on, (victim, cores)).start()
-    began, before = crowd.start(), core_seconds(machines, crowd, leader.pid)
+    began, before = crowd.start(), core_seconds(machines, crowd, leader.pid, options.serving)
     answers = crowd.answers()
-    spent = core_seconds(machines, crowd, leader.pid) - before
+    spent = core_seconds(machines, crowd, leader.pid, options.serving) - before
     done = [each for each in answers if not each.error]
     ends = sorted(each.ended - began for each in done if each.ended < began + options.seconds)
     wrong = sum(not is_right(each, options.folder / "results", taps) for each in done)
@@ -230,11 +242,31 @@ def write_history(cluster: Cluster, machines: Machines, jobs: int, *, kept: bool
     )
 
 
-def start_on(machine: Machine, cores: list[int]) -> None:
+@contextlib.contextmanager
+def on_cores(cores: list[int]):
     own = os.sched_getaffinity(0)
     os.sched_setaffinity(0, cores)
-    machine.start()
+    yield
     os.sched_setaffinity(0, own)
+
+
+def start_on(machine: Machine, cores: list[int]) -> None:
+    with on_cores(cores):
+        machine.start()
+
+
+def start_gateways(options, cluster: Cluster, stack: contextlib.ExitStack, cores: list[int]) -> list[Gateway]:
+    """Each on one of the cores, if there are any. Otherwise they share the clients'."""
+    gateways = []
+    for number in range(options.gateways):
+        with on_cores(cores[number : number + 1] or sorted(os.sched_getaffinity(0))):
+            gateways.append(stack.enter_context(Gateway(cluster.config.path, options.folder)))
+    if gateways:
+        names = (f"analyst-{number}" for number in range(options.clients))
+        tokens = [cluster.add_token(name, "analyst", private_labels=not options.stripped) for name in names]
+        addresses = ",".join(each.address for each in gateways)
+        cluster.config.path.with_name(ACCESS).write_text(json.dumps([addresses, tokens]))
+    return gateways
 
 
 def divided(cores: list[int], machines: int) -> tuple[list[list[int]], list[int], list[int]]:
@@ -251,7 +283,10 @@ def measure(options) -> bool:
     machines = Machines(options.folder, 3 + options.machines, data_folders=[data], entry=DEFAULT_ENTRY)
     for machine in machines[:3]:
         machine.nodes = 0
-    node_cores, ledger_cores, client_cores = divided(sorted(os.sched_getaffinity(0)), options.machines)
+    cores = sorted(os.sched_getaffinity(0))
+    own_count = max(len(cores) - options.gateways, options.machines + 4)
+    spare_cores = cores[own_count:]
+    node_cores, ledger_cores, client_cores = divided(cores[:own_count], options.machines)
     os.sched_setaffinity(0, client_cores)
     asked = (0, None) if options.step == "burst" else (options.seconds, results)
     crowds = [Crowd(options.clients, machines.path, *asked) for _ in range(1 + (options.step == "history"))]
@@ -260,9 +295,10 @@ def measure(options) -> bool:
         for machine, cores in zip(machines, [ledger_cores] * 3 + node_cores, strict=True):
             start_on(machine, cores)
         machines.wait_ready()
-        with Cluster(machines.path) as cluster:
+        with Cluster(machines.path) as cluster, contextlib.ExitStack() as stack:
             eventually(lambda: sum(node.condition == "up" for node in cluster.nodes()) == options.machines)
             cluster.dataset("taps").add(data, modes=["card", "station", "time", "fare"])
+            options.serving = start_gateways(options, cluster, stack, spare_cores)
             if options.step == "burst":
                 crowds[0].start()
                 answers = crowds[0].answers()
@@ -283,9 +319,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("step", choices=("load", "burst", "history"))
-    for name, default in {"clients": 10, "machines": 4, "seconds": 60, "jobs": 100_000}.items():
+    for name, default in {
+        "clients": 10,
+        "machines": 4,
+        "seconds": 60,
+        "jobs": 100_000,
+        "gateways": 0,
+    }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--kill", choices=("leader", "holder"))
+    parser.add_argument("--kill", choices=("leader", "holder", "gateway"))
+    parser.add_argument("--stripped", action="store_true")
     parser.add_argument("--kept", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
