@@ -8,7 +8,8 @@ from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
+
+from elastic_cp.tensor import arrow_compute as pc
 
 
 def as_numpy(array: pa.Array) -> np.ndarray:
@@ -21,6 +22,12 @@ def as_numpy(array: pa.Array) -> np.ndarray:
     if not len(array):
         return np.empty(0, dtype)
     return np.frombuffer(array.buffers()[1], dtype, len(array), array.offset * dtype.itemsize)
+
+
+def sorted_distinct(numbers: np.ndarray) -> np.ndarray:
+    """As `np.unique`, which since NumPy 2.3 hashes, and so takes 80 times as long on millions of integers."""
+    ordered = np.sort(numbers)
+    return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])
 
 
 def _dtype(kind: pa.DataType) -> np.dtype:
