@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -71,6 +72,32 @@ def test_a_submission_that_broke_off_within_the_cluster_is_completed(site, tmp_p
         assert dataset.add(week(0), modes=TAP_MODES, no_key=True).rows == len(week(0))
         assert doomed.process.wait() == 9
     assert job_count(site) == before + 1
+
+
+@pytest.mark.parametrize("step", ["Control._create", "Uploader.send_input", "Control.amend"])
+def test_a_paused_gateway_that_wakes_spoils_nothing(site, tmp_path, monkeypatch, step):
+    """It stops before that step of a submission, which its client then makes through another."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "import os, signal\nfrom elastic_cp.protocol.access.control import Control, Uploader\n"
+        f"def pause(*own, real={step}, **named):\n"
+        f"    {step} = real\n"
+        "    os.kill(os.getpid(), signal.SIGSTOP)\n"
+        "    return real(*own, **named)\n"
+        f"{step} = pause\n"
+    )
+    before = job_count(site)
+    with mock.patch.dict("os.environ", PYTHONPATH=str(tmp_path)):
+        paused = Gateway(site.folder / "cluster", tmp_path)
+    with paused:
+        monkeypatch.setattr(connection, "SILENCE_S", 3.0)
+        cluster = in_turn(site, "private-analyst", paused, site.gateway)
+        job = cluster.submit(week(0), 3, modes=TAP_MODES, where="fare=pass")
+        job.wait()
+        record = site.cluster.job(job.id)._record()
+        paused.process.send_signal(signal.SIGCONT)
+        eventually(lambda: all(own["outcome"] != "begun" for own in paused.entries()[-1:]))
+    assert site.cluster.job(job.id)._record().lists == record.lists and job_count(site) == before + 1
+    assert elastic_cp.verify(site.cluster.job(job.id).export(tmp_path / "result"), week(0)).agrees
 
 
 def test_a_client_waits_for_its_only_gateway_to_return(site, tmp_path):

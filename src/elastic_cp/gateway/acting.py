@@ -1,6 +1,7 @@
 """A gateway's connection to its cluster, as one call of one token uses it."""
 
 import hashlib
+import math
 import time
 from collections.abc import Sequence
 from datetime import timedelta
@@ -13,8 +14,9 @@ from elastic_cp.client.options import parse_age
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_ended
 from elastic_cp.protocol.core.job_ids import new_job_id
-from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.tokens import Token
+from elastic_cp.protocol.jobs.edits import Edit, EndUpload
 from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile
 
@@ -39,15 +41,27 @@ class _ActingControl(Control):
         return job_id(self._token, at), at
 
     async def submit(self, spec: Spec, uploads: Sequence[InputFile] = (), *more: Any, **named: Any) -> str:
-        for ticket in self._tickets[:]:
-            record = await self.registry.job(job_id(self._token, ticket))
-            if record and record.deleted:
-                self._tickets.clear()
-            elif record and record.submitted_at == ticket and not record.uploading:
+        while self._tickets:
+            record = await self.registry.job(job_id(self._token, self._tickets[0]))
+            if record is None:
+                break
+            is_this_calls = not record.deleted and record.submitted_at == self._tickets[0]
+            if is_this_calls and not record.uploading:
                 self._tickets.clear()
                 return record.id
+            if is_this_calls:  # Its gateway may only be paused, and must find nothing to go on with.
+                await self.delete(record.id)
+            self._tickets[0] = math.nextafter(self._tickets[0], math.inf)
         files = [replace(file, path=file.path.removeprefix(self._uploads)) for file in uploads]
         return await super().submit(self._as_the_client_named(spec), files, *more, **named)
+
+    async def amend(self, job: str, edit: Edit) -> JobRecord:
+        """A gateway that was paused may end an upload which another has made since."""
+        if isinstance(edit, EndUpload):
+            record = await self.job(job)
+            if not record.uploading and record.state != "cancelled":
+                return record
+        return await super().amend(job, edit)
 
     def _as_the_client_named(self, spec: Spec) -> Spec:
         """A dataset knows its files by their paths."""

@@ -10,7 +10,7 @@ import time
 import traceback
 import warnings
 from collections.abc import Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from pathlib import Path
 from typing import Any, TypeVar
@@ -83,6 +83,7 @@ class Calls:
         self.gate = Gate(cluster.tokens)
         self._cluster, self._audit, self._scratch = cluster, audit, scratch
         self._threads = ThreadPoolExecutor(MOST_CALLS, "call")
+        self._work_in: dict[Path, Future[Any]] = {}
         self._uploading_bytes = 0
 
     async def answer(self, request: web.Request) -> web.StreamResponse:
@@ -171,7 +172,10 @@ class Calls:
         try:
             yield folder
         finally:
-            self._remove(folder)
+            if work := self._work_in.pop(folder, None):  # A submission goes on, though its client has gone.
+                work.add_done_callback(lambda _: self._remove(folder))
+            else:
+                self._remove(folder)
 
     def _remove(self, folder: Path) -> None:
         if folder.exists():
@@ -225,7 +229,7 @@ class Calls:
         """Runs `work` on a thread, which is told to end when the block does."""
         if call.ticket is not None and not -CLOCKS_APART_S < time.time() - call.ticket < TICKET_LIFE_S:
             raise InputError("the call's ticket is out of date; try again")
-        loop, is_wanted = asyncio.get_running_loop(), True
+        loop, is_wanted, latest = asyncio.get_running_loop(), True, Event()
 
         def pass_on(event: Event) -> None:
             if event.warning:
@@ -234,9 +238,11 @@ class Calls:
                 loop.call_soon_threadsafe(events.put_nowait, event)
 
         def tell(event: Event) -> None:
+            nonlocal latest
             if not is_wanted:
                 raise _Abandoned
-            pass_on(event)
+            if event != latest:  # A client shows the last status again at each heartbeat.
+                pass_on(latest := event)
 
         def run() -> T:
             _listener.set(pass_on)
@@ -255,12 +261,10 @@ class Calls:
                 if isinstance(error, TypeError | AttributeError):
                     raise InputError(f"an argument of {name} is missing, or of the wrong type") from None
                 raise ElasticError(f"the gateway failed with {type(error).__name__}; see its log") from None
-            finally:
-                if not is_wanted:
-                    self._remove(folder)
 
         session = Session(self._cluster, token, name, call, folder, tell)
-        running = asyncio.wrap_future(self._threads.submit(copy_context().run, run))
+        self._work_in[folder] = self._threads.submit(copy_context().run, run)
+        running = asyncio.wrap_future(self._work_in[folder])
         try:
             yield running
         finally:

@@ -31,6 +31,7 @@ from elastic_cp.client.results.staging_folder import check_destination, replacin
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.table_files import check_table_file
 from elastic_cp.client.scratch import DRAFT, working_folder
+from elastic_cp.client.status import Status
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, require_whole_package
 from elastic_cp.protocol.core.datasets import PREFIX, checked_name
 
@@ -196,9 +197,13 @@ def _forward(
     if "began" in sent:  # The gateway has another clock.
         sent["began"] -= time.monotonic()
 
+    notes: list[tuple[str, str]] = []
+    status: Status | None = None
+
     def on_event(event: wire.Event) -> None:
-        if event.status and "on_status" in given:
-            given["on_status"](event.status)
+        nonlocal status
+        if (status := event.status or status) and "on_status" in given:
+            given["on_status"](status)
         if event.step and "on_step" in given:
             given["on_step"](*event.step)
         if event.warning:
@@ -227,7 +232,6 @@ def _forward(
             return out if objects.is_url(out or "") else Path(out or "")
         return msgspec.convert(reply.value, _signature(function).return_annotation)
 
-    notes: list[tuple[str, str]] = []
     with contextlib.ExitStack() as stack:
         parcel = Parcel(sent, bool(hello and hello.sees_labels), stack)
         call = wire.Call(of, parcel.arguments, hello.ticket if hello else None)
