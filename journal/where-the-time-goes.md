@@ -61,3 +61,7 @@ The other jobs, once each: adding eight weeks 56.4 s; a cold fit of the dataset 
 **Our wrong guess.** We had put most of our work into the processor time of opening and training, and halved the first. At this size they are 2 s of 33. The 70 machines had warned of that, but had hidden the export, the tails and the leader, which all grow with the cluster.
 
 This run cost 133 core-hours, with its rehearsal.
+
+## The second question
+
+Since then the refresh has lost its second epoch and most serial rounds, the slowest passes are cut, the export runs beside the save, questions send sparse cells, and a failure before the first step no longer cuts the grid anew. Only the simulator and loopback have seen these. What does each gain at full size, in turns with `fe49e0b7` on the same machines? What do eight failures cost there? And is the export bound by the client's link, as a bare transfer would show?
