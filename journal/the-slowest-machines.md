@@ -20,7 +20,7 @@ The last ones were slow machines: the same few were last in every step and in op
 | Give them fewer slices | A move costs 1.5 s there, and would gain 1.2 in a warm fit |
 | Cut their passes short (chosen) | Every block is in every step. A cut block's counts move by the part that it has visited. |
 
-A cut adds the noise of a sample and the lag of old counts. The noise of a whole tensor's sample is about 0.017% of the fit, and cuts leave out under 1% of the nonzeros, so it is a fiftieth of what rest allows (computed). The lag is the danger, since old counts hold a creeping center still. So the controller adds up the mean age of the counts, and stops cutting for the epoch once that passes 1/32 of a step. That step then proves no rest. A block with a very busy slice, under a mask, or without a whole pass behind it proposes no change when it is cut, and ends the cuts too.
+A cut adds the noise of a sample and the lag of old counts. The noise of a whole tensor's sample is about 0.017% of the fit, and cuts leave out under 1% of the nonzeros, so it is a fiftieth of what rest allows (computed). The lag is the danger, since old counts hold a creeping center still. So the controller adds up the mean age of the counts, and stops cutting for the epoch once that passes 1/16 of a step, which is a quarter of what counts as stale for late blocks. A whole pass then follows. At first the last refit could follow at once and count as the proof of rest, which a run with a throttled node showed. A block with a very busy slice, under a mask, or without a whole pass behind it proposes no change when it is cut, and ends the cuts too.
 
 ## What it gains
 

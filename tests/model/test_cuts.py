@@ -74,11 +74,12 @@ def test_two_slow_blocks_hold_up_no_step_and_leave_the_fit_as_it_is():
     assert hurried.fit() == pytest.approx(waiting.fit(), rel=3e-4)
 
 
-@pytest.mark.parametrize(("with_giants", "slowdown"), [(False, 6.0), (True, 2.0)])
+@pytest.mark.parametrize(("with_giants", "slowdown"), [(False, 5.0), (True, 2.0)])
 def test_cuts_end_once_they_would_hold_the_center_back_or_miss_busy_slices(with_giants, slowdown):
-    hurried = fitted(HurriedJob, tensor(with_giants), {3: slowdown})
-    assert hurried.cut == 1
-    assert hurried.fit() == pytest.approx(fitted(Job, tensor(with_giants), {3: slowdown}).fit(), rel=1e-3)
+    slowdowns = dict.fromkeys(range(4), slowdown)
+    hurried = fitted(HurriedJob, tensor(with_giants), slowdowns)
+    assert hurried.cut == len(slowdowns)
+    assert hurried.fit() == pytest.approx(fitted(Job, tensor(with_giants), slowdowns).fit(), rel=1e-3)
 
 
 def test_nobody_is_hurried_until_nine_in_ten_are_ready():
@@ -88,7 +89,9 @@ def test_nobody_is_hurried_until_nine_in_ten_are_ready():
 
 def test_a_cut_that_lags_too_much_is_followed_by_a_whole_pass_even_at_rest():
     at_rest = fitted(Job, tensor(), {}).factors()
-    job = HurriedJob(tensor(), Settings(rank=RANK), at_rest, 1e-3, 1e-5, {3: 3.0}, searchers=0)
+    job = HurriedJob(
+        tensor(), Settings(rank=RANK), at_rest, 1e-3, 1e-5, dict.fromkeys(range(4), 5.0), searchers=0
+    )
     while not job.cut:
         job.step()
     assert job.verdict is Verdict.CONTINUE and not (job.controller.plan.refit or job.controller.plan.brief)

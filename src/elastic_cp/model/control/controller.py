@@ -161,6 +161,8 @@ class Running(msgspec.Struct):
     is_precise: bool = False
     may_cut: bool = True
     """Until cutting the slowest passes short has once held the center back."""
+    ages: dict[int, float] = {}
+    """Of the counts of the blocks that were cut."""
     lost: LostBlocks = msgspec.field(default_factory=LostBlocks)
 
 
@@ -380,9 +382,10 @@ class Controller:
         memory.accelerated += 1
         self._running.is_precise = tally.precise
         memory.whole = memory.whole + 1 if done.share == 1 else 0
+        self._running.ages = cuts.aged(self._running.ages, tally) if self._is_plain() else {}
         if done.share < 1:
             self._running.refined_in = self._lateness.steps
-        elif self._is_plain() and cuts.lag(tally) and not cuts.are_harmless(tally):
+        elif self._running.ages and not cuts.are_harmless(self._running.ages, tally):
             self._running.may_cut = False
             self._running.refined_in = self._lateness.steps
         self._measure_pull(tally)
@@ -491,7 +494,12 @@ class Controller:
         """
         is_cheap = self._is_em and self._problem.has_private_slices and not self._memory.guessed
         is_whole = len(tally.work) == self._problem.blocks and not self.plan.refit
-        if not (self.stage is Stage.TRAIN and is_cheap and is_whole and cuts.are_harmless(tally)):
+        if not (
+            self.stage is Stage.TRAIN
+            and is_cheap
+            and is_whole
+            and cuts.are_harmless(self._running.ages, tally)
+        ):
             return False
         if self._has_long_passes():
             residual, whole = self._progress_estimates.residual, self._memory.whole

@@ -5,14 +5,17 @@ they propose what they have, and their next period goes on from there.
 """
 
 import math
+from collections.abc import Mapping
 
-from elastic_cp.model.control.lateness import SLIGHT
+from elastic_cp.model.control.lateness import STALE
 from elastic_cp.model.control.tally import Tally
 
 READY = 0.9
 """Of the blocks. More slow ones would hold the center back, and need less work instead."""
 GRACE = 0.1
 """Of the time that those took."""
+MOST_LAG = STALE / 4
+"""Steps, as a mean over the nonzeros."""
 
 
 def due_at(arrivals: list[float], blocks: int, began_at: float) -> float:
@@ -23,12 +26,13 @@ def due_at(arrivals: list[float], blocks: int, began_at: float) -> float:
     return arrivals[needed - 1] + GRACE * (arrivals[needed - 1] - began_at)
 
 
-def lag(tally: Tally) -> float:
-    """The mean age of the nonzeros' counts, in steps, if the blocks always get as far as they have."""
-    ages = sum(whole * (whole / seen - 1) for seen, whole in tally.work.values() if 0 < seen < whole)
-    return ages / max(1, sum(whole for _, whole in tally.work.values()))
+def aged(ages: Mapping[int, float], tally: Tally) -> dict[int, float]:
+    """By block, for those that were cut: the mean age of its counts after this step, in steps."""
+    cut = {block: 1 - seen / whole for block, (seen, whole) in tally.work.items() if 0 < seen < whole}
+    return {block: left * (ages.get(block, 0.0) + 1) for block, left in cut.items()}
 
 
-def are_harmless(tally: Tally) -> bool:
+def are_harmless(ages: Mapping[int, float], tally: Tally) -> bool:
     """A replica that cannot bear a cut says that its period was not precise."""
-    return tally.precise and lag(tally) <= SLIGHT
+    lag = sum(age * tally.work[block][1] for block, age in ages.items() if block in tally.work)
+    return tally.precise and lag <= MOST_LAG * sum(whole for _, whole in tally.work.values())
