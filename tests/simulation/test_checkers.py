@@ -126,7 +126,7 @@ def test_a_relay_that_hands_out_the_rows_of_an_earlier_step(plant):
 
 
 def test_a_version_saved_on_one_machine(plant):
-    @plant(Store, "save")
+    @plant(Store, "save_bytes")
     async def here_twice(save, own, name, value, replica_holders, *rest):
         return await save(
             own,
