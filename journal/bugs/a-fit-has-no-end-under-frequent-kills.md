@@ -30,6 +30,6 @@ It was not kept, since the fit steps on and still does not end. The last steps n
 
 **The third attempt** built that, and [was kept](../late-blocks.md). Periods run on, lost blocks join late, and the last refit and its save go block by block. With kills from the start of training on, the fit of 101 million nonzeros ends in 2.2 times its clean time.
 
-**Still open** are kills from the submission on. The load and the search now end, but training on the four blocks a node that a failure in the load leaves had not converged after 80 s, on an overbooked computer.
+**Still open.** The load and the search now end, and [the blocks are stored first](../failures-before-the-first-step.md). But on an overbooked computer training had not converged after 150 s, nor after 70 s with kills only from training on. That entry says why.
 
 **Tests.** `tests/simulation/test_open_waits.py` and `test_late_workers.py` pass.
