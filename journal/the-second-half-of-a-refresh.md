@@ -51,7 +51,7 @@ The part of a result that is prepared during training was also made again whenev
 
 | `status` on a busy Xeon, as a part of `657ee745`'s time in turns | |
 |---|---|
-| Those edges cut, and the export imported once the job is submitted: 318 modules | 0.76 |
+| Those edges cut, and the export imported once the job is submitted: 318 modules. Rare collections and one BLAS thread, as a fit had. | 0.76 |
 | And a connection that only looks: 163 modules | 0.57 |
 | And Arrow's functions on first use | 0.46 |
 

@@ -33,6 +33,8 @@ A cut adds the noise of a sample and the lag of old counts. The noise of a whole
 | `neighbourhoods` | 5, 5 | 19.3, 14.1 | 0.414995, 0.414990 | 0.016, 0.017 | 0.31, 0.32 |
 | The same, another seed | 7, 7 | 27.4, 18.6 | 0.411698, 0.411673 | 0.043, 0.049 | 0.24, 0.26 |
 
+With eight blocks at 1.6 to 4 times, which is about the most lag that is allowed, three more fits took as many exchanges in 0.69 to 0.74 of the time. The audit found at most 0.058% overall, for 0.043 without cuts, and 1.9% on a 512th.
+
 By the table above, the second pass's step would fall from 1.8 s to about 1.0 (extrapolated). A cold fit has four to six such steps.
 
 **What failed.** We first gave each label its total back after a cut, as an estimated pass does. The components' totals then disagreed between the modes, and putting that right left the labels 2% off in a block of 1,200 riders, which is the noise that we had set out to remove. The last refit moves the totals by more than a cut does, so that code went.
