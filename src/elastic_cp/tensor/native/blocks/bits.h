@@ -1,7 +1,7 @@
 /* Numbers that are packed side by side in so many bits each, the first in the lowest. */
 #pragma once
 
-#include "common.h"
+#include "wide.h"
 
 enum { NARROW_BITS = 30 };
 
@@ -9,6 +9,7 @@ enum { NARROW_BITS = 30 };
  * within `bytes`. Returns how many that were, which may be none, or fill `count` up to a multiple of 8. */
 INLINE int64_t unpack_by_eights(const uint8_t *data, int64_t bytes, uint32_t first, uint32_t bits, int64_t count,
                                 uint32_t *restrict numbers) {
+    if (vector_bits && bits <= WIDE_UNPACKED_BITS) return wide_unpack(data, bytes, first, bits, count, numbers);
     int64_t i = 0;
 #ifndef __clang__
     typedef uint32_t __attribute__((vector_size(32), aligned(1), may_alias)) Eight;

@@ -8,6 +8,8 @@
 
 int vector_bits;
 
+typedef uint32_t __attribute__((vector_size(32), aligned(4), may_alias)) Eight;
+
 static const uint32_t LANE_NUMBERS[WIDE_LANES] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 static uint8_t set_bits[256][8]; /* their places in each byte */
 
@@ -52,6 +54,19 @@ AVX512 void wide_store(const uint64_t *words, int64_t stride, int count, uint8_t
     for (int i = 0; i < count; i += 8)
         _mm512_mask_storeu_epi8(records + i * stride, first_lanes(smaller(8, count - i) * stride),
                                 _mm512_permutexvar_epi8(order, _mm512_loadu_si512(words + i)));
+}
+
+/* Each half of the vector has its own bytes, since shuffles across the halves are slow on AMD's processors. */
+AVX2 int64_t wide_unpack(const uint8_t *data, int64_t bytes, uint32_t first, uint32_t bits, int64_t count, uint32_t *numbers) {
+    uint32_t later = (first + 4 * bits) / 8;
+    Eight at = (Eight){0, 1, 2, 3, 4, 5, 6, 7} * bits + first - (Eight){0, 0, 0, 0, 8, 8, 8, 8} * later;
+    __m256i order = (__m256i)(at / 8 * 0x01010101 + 0x03020100);
+    int64_t i = 0, end = bytes < 32 ? 0 : bytes >= count / 8 * bits + 32 ? count : smaller(count, (bytes - 32) / bits * 8 + 8);
+    UNROLLED for (; i < end; i += 8, data += bits) {
+        __m256i both = _mm256_loadu2_m128i((const void *)(data + later), (const void *)data);
+        *(Eight *)(numbers + i) = (Eight)_mm256_shuffle_epi8(both, order) >> at % 8 & (uint32_t)low_bits(bits);
+    }
+    return i;
 }
 
 AVX512 static int positions_by_16(const uint32_t *flags, int count, uint32_t *positions) {
@@ -153,7 +168,6 @@ AVX2 void wide_look_up_few(const uint32_t *table, int size, const uint32_t *code
 }
 
 AVX2 int wide_spread_three(const uint32_t *keys, const uint32_t *shifts, const uint32_t *masks, int count, uint16_t *fields) {
-    typedef uint32_t __attribute__((vector_size(32), aligned(4), may_alias)) Eight;
     Eight by[3], of[3];
     for (int f = 0; f < 3; f++) by[f] = (Eight){0} + shifts[f], of[f] = (Eight){0} + masks[f];
     __m256i closed = _mm256_broadcastsi128_si256((__m128i)(__v16qi){0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 12, 13});

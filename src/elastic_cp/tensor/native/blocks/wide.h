@@ -18,6 +18,10 @@ PRIVATE void wide_load(const uint8_t *records, int64_t stride, int count, uint64
 /* Records of up to 8 bytes. Writes no others. */
 PRIVATE void wide_store(const uint64_t *words, int64_t stride, int count, uint8_t *records);
 
+/* As `unpack_by_eights` in bits.h, for numbers that lie within four bytes wherever they begin. */
+enum { WIDE_UNPACKED_BITS = 25 };
+PRIVATE int64_t wide_unpack(const uint8_t *data, int64_t bytes, uint32_t first, uint32_t bits, int64_t count, uint32_t *numbers);
+
 /* Sorts up to WIDE_SORTED numbers, which may be in place. Both lists have room for WIDE_SORT_SPARE more. */
 PRIVATE void wide_sort(const uint32_t *numbers, int count, uint32_t *sorted);
 
