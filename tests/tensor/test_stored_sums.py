@@ -2,12 +2,17 @@
 
 import random
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
+from elastic_cp.protocol.changes import rewriter
 from elastic_cp.protocol.load import opener
 from elastic_cp.tensor.blocks import tile_opener
 from elastic_cp.tensor.days.calendar import date_of
-from elastic_cp.tensor.stored import file_sums, window_opener
+from elastic_cp.tensor.scatter import row_format
+from elastic_cp.tensor.stored import file_sums, file_writer, range_rewrite, window_opener
 from elastic_cp.tensor.sums import tables
 from tests.tensor.stored_support import HeldDataset
 from tests.tensor.test_stored_bulk import MODES, MONDAY, deliveries
@@ -51,3 +56,23 @@ def test_both_ways_agree(tmp_path, monkeypatch, seed):
     assert {*served} == {True, False}
     monkeypatch.setattr(file_sums, "add_file", lambda *_: False)
     assert found == blocks()
+
+
+@pytest.mark.parametrize("share", [0.3, 0.45, 0.6, 0.9])
+def test_a_range_ends_with_no_small_file(tmp_path, monkeypatch, share):
+    """It would have no sums, so that every fit would count its rows."""
+    rng, count = np.random.default_rng(0), 60_000
+    columns = {"card": rng.integers(3000, size=count), "station": rng.integers(99, size=count)}
+    columns["time"] = np.datetime64("2025-03-03", "s") + rng.integers(7 * 86400, size=count)
+    pq.write_table(pa.table(columns), path := tmp_path / "taps.parquet")
+    monkeypatch.setattr(row_format, "BUCKET_ROWS", 500)
+    monkeypatch.setattr(rewriter, "PORTION_ROWS", 10_000)
+    monkeypatch.setattr(file_writer, "TILE_ROWS", 100)
+
+    def sizes():
+        (held := HeldDataset(modes=list(columns))).add([path], 1)
+        return [own.file.stored.size for own in held.record.tile_files]
+
+    monkeypatch.setattr(range_rewrite, "FILE_BYTES", usual := int(share * sum(sizes())))
+    found = sizes()
+    assert 0.75 * usual < min(found) and max(found) < 2 * usual

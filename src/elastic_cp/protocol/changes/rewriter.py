@@ -106,7 +106,7 @@ class Rewriting:
             self._session.pool,
         )
         rewriter = await compute(
-            lambda: Rewriter(plan, new, files, len(request.replaced), ends[0], held_bytes, pool, lost_days)
+            lambda: Rewriter(plan, new, files, len(request.replaced), ends, held_bytes, pool, lost_days)
         )
         lost = RangeFiles(self._session, request, plan.weeks_of(new) if new else (), self._save)
         with_lists: dict[int, OpenFile] = {}

@@ -60,7 +60,7 @@ from elastic_cp.tensor.tiles import bucket_parts
 from elastic_cp.tensor.tiles.tile_buffer import KEY_BYTES_A_ROW, Bucket, fewer_for_keys
 
 FILE_BYTES = 32 << 20
-"""A file that has grown to this is ended, and saved while the next is made."""
+"""A file that has grown to this is ended, and saved while the next is made, unless that would be small."""
 USUAL_ROW_BYTES = 6
 """If memory allows, a file of wider rows grows up to twice as large, to share its lists and sums."""
 ROWS_A_FILE_BYTE = 512
@@ -195,7 +195,7 @@ class Rewriter:
         new: NewRows | None,
         files: Sequence[OpenFile],
         replaced: int,
-        low: int,
+        ends: tuple[int, int],
         held_bytes: int,
         pool: Pool,
         lost_days: Iterable[tuple[int, int]] = (),
@@ -205,6 +205,7 @@ class Rewriter:
         `lost_days` has the first and the last day of each file of lost rows.
         """
         self._plan, self._files, self._replaced, self._most_bytes = plan, files, replaced, held_bytes
+        low, self._high = ends
         self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
         self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks, plan.form.schema)
         self._matched, self._pool, self._pages = plan.matched_columns, pool, Writer(pool)
@@ -357,19 +358,23 @@ class Rewriter:
             self._write_bulk(rows)
         if not is_last:
             self._spill()
-        least_bytes, ended, size_bytes = 0 if is_last or self._is_full() else self._file_bytes, [], 0
+        must_end, ended, size_bytes = is_last or self._is_full(), [], 0
         for week, writer in sorted(self._writers.items()):
-            if self._weight(writer) >= least_bytes and size_bytes < self._most_bytes / 2:
+            if (must_end or self._is_large(week, high, goes_on)) and size_bytes < self._most_bytes / 2:
                 size_bytes += writer.size_bytes
                 ended.append(self._end(week, high))
                 self._begun[week] = high - goes_on
         return ended
 
-    def _weight(self, writer: FileWriter) -> float:
-        """The bytes that its file counts for."""
+    def _is_large(self, week: int, high: int, goes_on: bool) -> bool:
+        """Whether its file should end at this hash. Within a giant, hashes do not tell how much is left."""
+        writer, low = self._writers[week], self._begun[week]
         if 2 * self._file_bytes > self._most_bytes:
-            return writer.size_bytes
-        return max(min(writer.size_bytes, USUAL_ROW_BYTES * writer.rows), writer.size_bytes / 2)
+            return writer.size_bytes >= self._file_bytes
+        if not goes_on and writer.size_bytes * (self._high - low) < 2 * self._file_bytes * (high - low):
+            return False  # What is left of the range would make a small file, which has no sums.
+        weight = max(min(writer.size_bytes, USUAL_ROW_BYTES * writer.rows), writer.size_bytes / 2)
+        return weight >= self._file_bytes
 
     def _spill(self) -> None:
         if self._is_full() and self._pool.has_disk:
