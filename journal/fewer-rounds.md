@@ -8,7 +8,7 @@ On [499 machines](where-the-time-goes.md) a worker was idle for 27 of a refresh'
 
 `benchmarks/rounds.py` runs the production nodes on 500 simulated machines of one core, with a hundredth of the rows. Each call takes its real processor time on its own machine, and each message costs both ends 150 µs. What is left is the cost of coordination. It prints every round of the leader, every write to the ledger, and how long the leader worked alone before it.
 
-All figures here are single runs on a busy host. The simulated machines are equally quick, so they show no tails.
+The simulator's figures are single runs on a busy host, and "now" is `d145d217`. The simulated machines are equally quick, so they show no tails.
 
 ## What changed
 
@@ -37,19 +37,20 @@ The other changes answer what only the real machines showed:
 
 | Option | Numbers | Why not |
 |---|---|---|
-| A shuffle without relays | Halves the bytes, which cost 21 ms a MB on these machines: about 7 of the files' 23 s | 250,000 connections, each with a handshake on one core and a delayed first packet |
+| A shuffle without relays | Halves the bytes, which cost 21 ms a MB on these machines. By calculation that is at least 2.7 s of the files' shuffle of 23. | 250,000 connections, each with a handshake on one core and a delayed first packet |
 | Leave out the 12 machines with the slowest history | The slowest pass falls from 2.9 to 2.1 times the median, by the first table's traces | Much of the slowness is new in each job. Their tiles would be read remotely. |
 | Open the old weeks during the shuffle | At most 1 s of the opening | The machines that read have no spare core, and a block would be built from two openings. |
-| Put off the leader's repairs and sweeps during a large job | About 0.2 s of its core | The third copies of the new week would wait. |
+| Put off the leader's repairs and sweeps during a large job | A tenth of its processor time | The third copies of the new week would wait. |
 
 ## Wrong guesses
 
 - We expected the ledger's writes to count. They are about 20, and take 0.4 s together, much of it beside other work. The leader's own work for each node, file and shard was several times that.
 - We took the long build for slow sorting. It was the wait for a dozen owners of sums.
+- We first took the range from every 64th node. Only the leader and the ledger's hosts are busy, so the test of 8,192 nodes rightly found 127 workers without a block.
 - A test of mixed-up replies caught its planted bug only by timing, and stopped doing so when the rounds changed. It now makes the replies differ on every seed.
 
 ## What stands in the way
 
-The leader is still busy for four fifths of the simulated job. No function has over a twentieth of that: it is encoding, routing and checking a few hundred replies in each of about 20 rounds. Only a plan that the nodes follow by themselves would remove it.
+The leader is still busy for about three quarters of the simulated job, and no function has over a twentieth of that by itself. A tenth is the upkeep of the new version. Most is encoding, routing and checking a few hundred replies in each of about 20 rounds. Only a plan that the nodes follow by themselves would remove it.
 
-A cold fit of files is bound by the shuffle's bytes. It sends 11.7 bytes a row over two hops, which is 15 s of each machine's core where the network is tunnelled.
+A cold fit of files is bound by its shuffle, which sends 11.7 bytes a row over two hops. Reading, sending and relaying kept each machine's core full for 15 s, where the network is tunnelled. No change here shortens that.
