@@ -165,3 +165,22 @@ def test_the_block_of_a_busy_slice_makes_real_passes(long_passes, monkeypatch, i
         job.step()
         found.append(job.factors()[1])
     np.testing.assert_allclose(*found, rtol=1e-5)
+
+
+@pytest.mark.parametrize("method", ["elastic", "sync"])
+def test_the_anchoring_pass_counts_each_entry_once_and_keeps_its_private_rows(long_passes, method):
+    random = np.random.default_rng(0)
+    means = 200_000 * full([random.dirichlet([0.3] * size, 6).T for size in (30_000, 12, 10)])
+    tensor = partitioned(random.poisson(means).astype(float), (3, 1, 1))
+    earlier = Job(tensor, Settings(rank=5), entry_s=1e-5, searchers=0).run(3).factors()
+    job = Job(tensor, Settings(rank=5, method=method), earlier, entry_s=1e-5, searchers=0)
+    plan, before = job.controller.plan, job.factors()[0]
+    job.step()
+    assert plan.anchor and plan.keeps_rows and np.array_equal(job.factors()[0], before)
+    assert job.passes == pytest.approx(1)
+    for replica, block in zip(job.replicas, tensor.blocks, strict=True):
+        totals = np.bincount(block.indices[:, 0], block.values)
+        assert replica.counts[1].sum(axis=1) == pytest.approx(totals, rel=1e-4)
+    assert job.run().verdict is Verdict.CONVERGED and job.fit() == pytest.approx(
+        job.fit(refit=True), rel=1e-3
+    )

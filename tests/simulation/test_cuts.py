@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
+from elastic_cp.model.exchange import Plan
 from tests.simulation import counting, users
 from tests.simulation.faults import Faults
-from tests.simulation.scenarios import play, request
+from tests.simulation.scenarios import finished, play, request
 from tests.simulation.world import World
 
 
@@ -24,3 +25,13 @@ def test_cut_periods_amid_random_faults(seed):
     world = World(seed, 5 + seed % 3)
     world.limits.append((counting, "CUTS", True))
     play(story, world)
+
+
+@pytest.mark.parametrize("keeps", [False, True])
+def test_no_version_is_saved_while_the_workers_keep_their_private_rows(monkeypatch, keeps):
+    async def story(world):
+        record = await finished(world, await users.submit(world, exchanges=14))
+        assert (record.version == 1) == keeps
+
+    monkeypatch.setattr(Plan, "keeps_rows", keeps)
+    play(story, World(0))

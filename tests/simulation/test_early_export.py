@@ -6,10 +6,11 @@ import pytest
 
 from elastic_cp.protocol.access import export_files
 from elastic_cp.protocol.access.early_export import Abandoned, Previewed, watch_for_a_preview
-from elastic_cp.protocol.core.tasks import both, first
+from elastic_cp.protocol.access.greetings import Greeter
+from elastic_cp.protocol.core.tasks import beside, both, first
 from elastic_cp.protocol.train import previews
 from tests.simulation import users
-from tests.simulation.scenarios import finished, followers, play, scenario
+from tests.simulation.scenarios import finished, followers, play, scenario, training
 from tests.simulation.world import World
 
 
@@ -100,3 +101,15 @@ def test_a_failure_after_the_preview_leaves_the_right_result_or_none(seed):
             await finished(world, job)
 
     play(story, World(seed))
+
+
+@scenario()
+async def test_a_client_greets_no_node_for_a_job_on_a_few_machines(world):
+    job, greeter, asked = await training(world), Greeter(world.control), []
+    record = await world.control.job(job)
+    world.watchers.append(lambda seen: seen.name in ("Greet", "ListNodes") and asked.append(seen))
+    with beside(greeter.run()):
+        greeter.heed(record)
+        await asyncio.sleep(1)
+    assert record.machines
+    assert not [seen for seen in asked if seen.what == "request" and seen.detail.caller.place is world.client]
