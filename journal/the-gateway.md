@@ -1,0 +1,59 @@
+# The gateway, its roles and its client
+
+## The problem
+
+Each analyst needed Linux, a C compiler and the cluster's keys. With the keys anyone, under any name, could delete a dataset or export every rider's row.
+
+## Where to cut
+
+| Option | New code | Why not |
+|---|---|---|
+| Tunnel the cluster's own protocol | Least | A client is a peer there. It reads shards and writes the ledger, so no role could be enforced. |
+| Send a command's words, and run the command on the gateway | Little | Python would need a second path. Any option may name a file of the gateway. Output has to be censored as text. |
+| A REST resource for each thing, with a client written for it | Two more copies of some 45 signatures | Each new option must be added three times. |
+| **Forward the Python calls** | One stand-in class, and a table of rules | Chosen |
+
+Only the last was built, so this comparison is by reasoning.
+
+The commands already sat on the Python interface, so they needed no change but the type of `--cluster`. A stand-in binds its arguments by the real method's signature, and the gateway runs that method. Values are screened as typed structures, before they become text. An argument whose annotation admits a path is refused unless `wire.KINDS` says how it travels. That proved itself within the hour: `--lookup` and `--names` arrived, and were refused until they had rules.
+
+## The client's wheel
+
+It is the same source tree without the C, the server and six libraries: 2.0 MB. A separate package that the whole one depends on would have needed an index to install from a checkout. The cost is that the wheel carries modules which it never imports, and that the two distributions own the same files.
+
+Reports and changes could have gone to the gateway. They run on the client, so that a result works offline and after its job is deleted. A trace of the native calls that results make found the dispersion's fit, the lookup of rows and nine small functions on labels. Their portable twins take about 140 lines, and property tests hold them to the native answers. The first trace missed `labels_in_hash_order`, which only a warm start's sums reach. The test of the wheel found it.
+
+## Privacy
+
+- **The job decides, and never the caller's copy of a result.** A result is a folder that anyone can edit. A forged one could make `card` public, or hand a filter on one card to a dataset's fit, whose success would tell whether that card rides. So the gateway takes only a job's id. The cost is that a deleted job cannot be a warm start.
+- **The check is at the export.** An operator's job may have `--public card` or `--where card=X`. So the public modes are narrowed by the reader's token, and the riders are counted then.
+- **A derived column can pass for another.** `station+card` counts as a riders' mode, so one rider with ten stations would be ten riders. A lookup to a column named `hour`, or to the names of weekdays, would show a station of one rider. Both are refused.
+- **Messages.** The ledger's summary, "the input was refused", would leave an analyst with a typo helpless. A list of safe messages would rot. So quoted texts, paths and words with digits are masked, and only the submitter gets even that. The options that make messages quote riders are refused before.
+- **Not solved: differences.** A fit with `station!=X` beside one without shows X's counts, however few its riders. Noise or an audit of all queries would close that, and neither was tried.
+
+## Losing nothing
+
+A client first asks for a ticket, which is the gateway's time. The job's id is a hash of the ticket and the token, so any gateway finds the job of a repeated call. Nothing new is stored.
+
+The first version let the second gateway finish a job whose upload had broken off. That is wrong if the first is only paused. When it woke it found its client gone, removed the files under its own thread, failed, and would have deleted the job. This was found by reading, and not by a run. Now a repeat deletes the half-sent job and takes the next id, and a call's files stay until its thread ends. A test pauses a gateway at three steps.
+
+Tokens are one ledger value, read at most once a second while they are in use, and trusted for 3.5 s. The audit record is a file, since a ledger write for each export would add to every small job's cost.
+
+A wrong guess: a client took any line that it could not decode for a broken connection. One status had a `bool` where an `int` was declared, and the client repeated its call for ever. Now only a line without its end counts as cut off.
+
+## The time left of a first fit
+
+It extrapolates the fall of the controller's residual. Until there is one it assumes six periods, and until a pass is timed 10⁹ nonzeros times the rank a second and node. These are single runs on 127 million raw taps or a part of them, with three nodes on four busy cores. Each cell has the estimate and the truth, in seconds, without the cap of a time limit.
+
+| Fit | At 10% | 30% | 50% | 70% | 90% |
+|---|---|---|---|---|---|
+| `poisson`, rank 32 | 11 / 7.5 | 8.1 / 6.0 | 10 / 4.2 | 5.5 / 2.5 | 1.1 / 0.9 |
+| `poisson`, rank 8 | 5.0 / 5.2 | 5.0 / 4.1 | 2.0 / 2.9 | 3.5 / 1.6 | 1.1 / 0.6 |
+| `poisson`, ranks 4 and 12 | 16 / 7.2 | 20 / 5.6 | 5.2 / 3.9 | 1.0 / 2.3 | 0.6 / 0.8 |
+| `bernoulli-odds`, rank 8 | 3.4 / 31 | 5.0 / 24 | 8.5 / 17 | 12 / 10 | 15 / 3.4 |
+| `gaussian`, rank 8, stopped at 50 s | 2.5 / 45 | 7.7 / 35 | 26 / 25 | 36 / 15 | 45 / 5.0 |
+
+The constants were chosen from the first of these, and the floor for other losses from the last two, so these are not new data. Under those losses the residual says little, and the estimate is mostly a share of the time so far. A like earlier fit is preferred where there is one.
+
+## The crowd through it
+
