@@ -38,3 +38,8 @@ The record does not know the number of labels. So a job's share assumes 16 milli
 No function now takes over 5% of the load, and the interpreter takes a third.
 
 **What went wrong.** A counter that was cut off from the others, but not from the leader, failed three epochs in a row, and the job fell back to a shuffle. Nodes that others report as unreachable now count nothing.
+
+## Fewer blocks
+
+On 499 machines, before these changes, a question took 13.4 s: 3.3 to gather, 2.6 to search and 3.3 to train. A step took 95 ms, of which a block computed for 9. So at rank 8 a further node cost about as much as 45,000 rows, and the rule assumed 10,000.
+A dataset's row now counts in proportion to the rank, down to a quarter, which gives that question 22 blocks in place of 43. **This follows from that one trace, and was not timed on separate machines.**
