@@ -88,7 +88,7 @@ class _State(ctypes.Structure):
         *_fields(ctypes.c_void_p, "tables joint_counts places"),
         *_fields(ctypes.c_int64, "outer joint_rows"),
         ("joint_strides", ctypes.c_int64 * 7),
-        *_fields(ctypes.c_int64, "is_tabled decoded_first decoded_end"),
+        *_fields(ctypes.c_int64, "is_packed is_tabled decoded_first decoded_end"),
         ("annealing", ctypes.c_int64),
         ("powers", ctypes.c_double * 7),
         ("smoothing", ctypes.c_double * 7),
@@ -124,6 +124,8 @@ def column_sums(rows: Array, threads: int = 1) -> Array:
     """In float64."""
     if is_paged(rows):
         return np.asarray(sum(column_sums(piece, threads) for piece in pieces_of(rows)))
+    if not rows.strides[1]:
+        return np.full(rows.shape[1], rows[:, :1].sum(dtype=np.float64))
     rows, sums = _readable(rows), np.zeros(rows.shape[1])
     _library().poisson_column_sums(*_place(rows), *rows.shape, threads, sums.ctypes.data)
     return sums
@@ -240,6 +242,7 @@ class Kernel:
 
     def _put(self, name: str, terms: Iterable[Term], floor: float = 0.0) -> None:
         self._provide(name)
+        self._state.is_packed = False
         for out, term in zip(self._by_mode(name), terms, strict=True):
             mixed(term, least=floor / math.sqrt(len(out) or 1), out=out, threads=self._state.threads)
 
@@ -362,6 +365,7 @@ class Kernel:
     def borrow_shared(self, other: "Kernel") -> None:
         """Refits against the very replica of a kernel for other slices."""
         self._attach(rows=other._arrays["rows"])
+        self._state.tables = None  # They would not follow its changes.
 
     def start(self, shared: Sequence[Array], scales: Sequence[Array]) -> None:
         """Begins a period. The block's expected counts by the center are `shared[m] * scales[m]`."""

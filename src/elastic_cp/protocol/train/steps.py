@@ -249,15 +249,26 @@ class Steps:
     async def _keep_sealing(self, wants_pin: Callable[[], bool], pinned: Callable[[Pin], None]) -> None:
         if not self._controller.plan.passes:
             self._outbox.put_nowait(self._hurries(()))
-        cut_short = await self._hurry_the_late() if self._controller.plan.brief else set()
+        is_brief = self._controller.plan.brief and self._controller.plan.barrier
+        cut_short, hurried_in = await self._hurry_the_late() if is_brief else set(), -1
+        has_rows = False  # Whether the center's private rows have been fitted.
         while self._latest.unfinished or not (self._latest.has_ended or self._is_pausing):
             self._allow_for_stalls()
             wait_s = self._seal_at() - now() if self._arrivals else math.inf
             if wait_s > 0:
+                hurry_s = self._controller.hurry_at(self._arrivals, now()) - now()
+                if hurry_s > 0:
+                    wait_s = min(wait_s, hurry_s)
+                elif hurried_in < self.step:
+                    hurried_in = self.step
+                    self._outbox.put_nowait(self._hurries(self._arrivals))
                 await self._arrived.wait(None if wait_s == math.inf else wait_s)
                 continue
             tally, self._tallies, self._arrivals = Tally.add(self._tallies), [], {}
-            is_whole = self._controller.plan.share == 1  # Or most private rows are not fitted yet.
+            done = self._controller.plan
+            has_rows = not done.keeps_rows and (
+                has_rows or not (done.look or done.estimated or not done.passes)
+            )
             with span("seal", step=self.step + 1, exchanges=len(tally.work)):
                 decision = self._controller.step(tally, now())
             if decision.verdict is Verdict.DIVERGED:
@@ -265,7 +276,7 @@ class Steps:
             final = decision.verdict is not Verdict.CONTINUE
             self._unfitted, cut_short = (self._unfitted - tally.work.keys()) | cut_short, set()
             # A save just before the last step would only hold that up, and then be replaced.
-            is_worth_saving = decision.may_save and is_whole and not (self._unfitted or decision.plan.final)
+            is_worth_saving = decision.may_save and has_rows and not (self._unfitted or decision.plan.final)
             can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
             self._is_pausing = not final and self.should_pause(tally) and can_pause
             self._has_pinned_the_end = (
