@@ -2,7 +2,7 @@
 
 It takes sums by label and day straight to the comparison, so that thousands of weeks can be tried.
 benchmarks/changes_in_fits.py measures the same through fits. FOLDER has `baybikes-2014-trips.csv.gz` and
-`hangzhou-metro.parquet`. docs/comparing.md has the figures.
+`hangzhou-metro.parquet`. journal/comparing-counts.md has the figures.
 """
 
 import argparse

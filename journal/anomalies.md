@@ -83,3 +83,11 @@ margin is 16 MB, and 512 of those would take 55 s on a client's link of 150 MB/s
 
 On one machine the readers are threads. `np.add.at` holds the interpreter lock for 8 ns a row, so four threads took five times as long as one for four times the rows, and the full size would have taken 24 s on any number of cores.
 Two loops in C replaced it. With a bisection for the variation, 75 million nonzeros on four cores went from 4.1–4.4 s to 2.6–3.3 s.
+
+## Cases that the manual leaves out
+
+- Amounts that are ten times apart, both by the row and by the day, are refused, as of another unit.
+- With `--earlier`, a dataset's files may differ from the fitted input by 2%, for erasures and late rows.
+- Without `--read-alike`, a filter that only one has is refused if it takes 2% of the other's rows, or a fifth of a label's. So is a baseline with another `--day-starts` or `--timezone`, and a `--where` that cannot be checked, as when it was stripped from the result. A baseline with such a list is named, and left out.
+- A closure of several hours is scored as a whole, and can be found from about 21 lost taps, or a few more on a large network. Without hours in `--by`, that needs a mode of hours and at most 24,966 cells for each hour.
+- Above 1.2 million cells with no time in `--by`, input with such a day is refused.

@@ -2,9 +2,9 @@
 
 **The problem.** The report, `anomalies` and `track` each had their own thresholds, and nothing had calibrated them. `anomalies` floored a cell's variation at a tenth, so the busiest station could go from 160,678 to 112,840 taps unlisted. The report read changes from two models, and listed a station that had moved by 3% at −25%.
 
-**The method** is in `client/changes/`, and [docs/comparing.md](../docs/comparing.md) explains it and has the final figures. Counts are quasi-Poisson. A label's deviate is the signed root of the deviance, against the shift of the other labels. Its dispersion is the largest of four estimates, each pooled in classes of size, and their degrees of freedom give Student's t. The allowance is Bonferroni's, for one false report in a hundred.
+**The method** is in `client/changes/`, and [docs/comparing.md](../docs/comparing.md) explains it. [The final figures](#the-figures) are below. Counts are quasi-Poisson. A label's deviate is the signed root of the deviance, against the shift of the other labels. Its dispersion is the largest of four estimates, each pooled in classes of size, and their degrees of freedom give Student's t. The allowance is Bonferroni's, for one false report in a hundred.
 
-Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The seed 8191 came after the last of the steps below, and the docs' figures are of the seed 7919, which came after those of the next section too. The seed 6151, one change earlier, gave much the same, but was worse on the bikes' move (94.2% found) and on one earlier week of `generate` (12.5% and 10% listed anything). The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
+Everything below was tuned on the seeds 0 and 1 of `benchmarks/changes.py` and of a scratch version of it, with 12 to 150 trials a case. The seed 8191 came after the last of the steps below, and the final figures are of the seed 7919, which came after those of the next section too. The seed 6151, one change earlier, gave much the same, but was worse on the bikes' move (94.2% found) and on one earlier week of `generate` (12.5% and 10% listed anything). The real feeds have only so many weeks, so a new seed is no new data there: the fourth and fifth steps were chosen with them in view.
 
 ## What each step gave
 
@@ -75,3 +75,55 @@ Closures needed three things that a comparison of cells lacks: runs of hours, th
 These weeks were in view for the last two steps.
 
 A result of an earlier release, or a question by modes that its sums lack, still has only a model. A Poisson fit matches each label's total, so that much is an observed count, and a cell is listed only where the total bears it out.
+
+## The figures
+
+These figures are of seeds that the method was not tuned on, though both real feeds were in view while it was made. The aims are that at most 5% of unchanged weeks list anything, that 90 to 99% of their intervals hold, and that 95% of the planted changes are found, with their size right within a fifth. A miss is in bold.
+
+**Without fits,** by `python benchmarks/changes.py generated --seed 7919`. Each row has 400 weeks of 80 uneven stations and four fares. A station or fare of 20,000 taps gains or loses 15%. Each cell is for seven earlier weeks, two and one. With fewer than seven, only the first two aims apply.
+
+| Beyond counting noise | Lists anything, % | Intervals hold, % | Found, % | Size right, % |
+|---|---|---|---|---|
+| Nothing | 0.5, 0, 0 | 97, 97, 97 | 100, 100, 93 | 100, 100, 93 |
+| Nothing, at 500 very uneven stations | 0, 0, 0 | 96, 97, 97 | 100, 99, 74 | 100, 99, 74 |
+| Parties of three | 0.5, 0, 0.2 | 97, 97, 97 | 100, 82, 38 | **92**, 72, 29 |
+| Amounts of eight prices | 0, 0, 0 | 97, 97, 97 | 100, 100, 79 | 100, 98, 77 |
+| Stations vary by 3% a day | 0.5, 0, 0 | 96, 97, 97 | 100, 97, 61 | 95, 94, 56 |
+| Stations vary by 1% a week | 1, 0, 0 | 96, 97, 96 | 100, 99, 79 | 99, 94, 77 |
+| Some stations vary far more than others | 4.8, 3, 1 | 96, 96, 95 | 97, 87, 50 | **90**, 81, 45 |
+| Fares vary by 1% a week | 2.2, 0, 0 | 96, 96, 92 | 100, 84, 73 | 99, 82, 70 |
+| Fares vary by 3% a week | 0.8, 0.5, 0.5 | 96, 91, **77** | **59**, 53, 50 | **43**, 39, 31 |
+| Weather of 3% a day | 0.5, 0, 0 | 97, 97, 95 | 100, 100, 94 | 98, 91, 84 |
+| A tenth of 2,000 riders replaced each week: 100 weeks of `generate`, with seven earlier weeks and one | 2, 3 | 94, 94 | | |
+| The same with `--kind neighbourhoods` | 2, 4 | 96, 95 | | |
+| With `--kind lines`, where one card can have thousands of taps | 0, 2 | 94, 92 | | |
+
+The rows of `generate` were measured before a busy card widened the intervals. The size is the observed change, so it is off by as much as the week itself varies. One earlier week cannot show a variation that all stations share from week to week, so its intervals lack that. Without a mode of cards, `lines` lists a real move of some busy card in **23%** of weeks, and in **59%** after one earlier week.
+
+**On real data,** by the same script with `real --data FOLDER`, 400 times each. The feeds are the Bay Area's bike trips of 2014, and 25 days of the Hangzhou metro.
+
+| Case | Bikes | Hangzhou |
+|---|---|---|
+| Random halves of a week, and of two: lists anything, % | 0, 0 | 0, 0 |
+| Their intervals hold, % | 97, 99 | 97, **100** |
+| One of the ten busiest stations moves by 90%: found with seven earlier weeks and with one, % | **92**, **89** | |
+| By 36%, with two earlier weeks and with one | | 100, 100 |
+| By 27% | | 98, 99 |
+| By 18% | | **51**, **63** |
+
+**Through fits,** by `python -m benchmarks.changes_in_fits` with the seed 7919, and 6007 for `lines`. A report counts as listing anything if its total, a station, fare, component, weekday or hour is listed, or a pattern is called changed or new.
+
+| Case | Outcome |
+|---|---|
+| Unchanged weeks of a dataset, in windows of eight: plain, and with outages, closed days, filters, late rows, erasures or new cards | 0 of 70 list anything, and 97% of the intervals hold. With erasures that is **99.9%**, since they widen every interval. |
+| The same in windows of one week | 0 of 70, and 97% |
+| Random halves of a real week: bikes, Hangzhou | 0 of 15 and 0 of 15; 97% and 97% |
+| Two weeks of `generate --kind lines`, with 2,000 or 20,000 riders: its modes and components | 2 of 40, and 98% |
+| A station, a fare or a component of 20,000 taps moves by 15%, in windows of eight | Each is found 10 times in 10, with its size right. |
+| Without a mode of cards, at ranks 8 and 16, a component loses 30% after one earlier week | It is found 30 times in 30, with its size right. |
+
+## Cases that the manual leaves out
+
+- A very busy card has over 200 rows a week and three times the mean card's count. One that is seen at most stations stands for many riders, and does not count.
+- Fewer than four earlier weeks cannot show how much weeks differ. A count is then taken to vary by another 2% with one earlier week, and by 1.2% with three.
+- A list that `strip` withheld counts as changed. A changed `--leave-out`, `--key` or `--drop-incomplete` is allowed while the total is within 5%.

@@ -63,3 +63,11 @@ Four expected failures now pass as they stood: exports sorted by card without a 
 | Long numbers that lost digits | Sound, and a real loss without a key, which the manual's bound names |
 | Running numbers | Weakened: moving the file from Parquet to CSV hid that a numbering from 1 in Parquet had overlaps added up. [Mended](bugs/repeats-missed-and-imagined.md). One from 5,000 has an id's bytes. |
 | `allow_overlap` in `test_inspection.py` and `test_misreads.py` | Sound: their assertions are unchanged |
+
+## Cases that the manual leaves out
+
+- Keys that differ only in leading zeros, in the case or dashes of a hexadecimal id, or in lost seconds are refused. A key that a file with seconds has too has not lost them. Up to 512 keys of each length and case are sought among all rows.
+- If over 0.1% of a file's kept rows have another row's labels and time, it compares a sample of the rows in every column.
+- An id is a column that is not fitted, and that is unique in 95% of its file's distinct rows.
+- Row numbers, case, leading zeros, the spelling of a time or a truth, and a number's fraction do not count as differences.
+- A file beside its compressed self, such as `a.csv.gz` beside `a.csv`, is refused even then.

@@ -31,3 +31,7 @@ The refusal of outages that cannot be placed on a nearly equal column is a guard
 | `--count-rows` | A later column `rides_left` stopped `anomalies`, `assign` and `expected`, which had no option for it. | They take it. Ignoring such a column unasked was not chosen: a feed that begins to group its rows would be counted wrongly in silence. |
 | `--thousands` | A dataset of e85b66e had not noted its decimal commas, and stored a later `1.200` as 1.2. | An add to such a dataset asks at the first value like that. |
 | `--as-text card` | A column of integers could never take a letter. Storing all as text [had doubled an add's time](bugs/later-adds-were-misread.md). | Only a dataset that asks pays for it. |
+
+## A dataset's options after its first add
+
+- Later adds may still introduce `--timezone`, `--date-order`, `--time-format`, `--thousands`, `--missing`, or an option that only lets rows through. `--thousands` and `--missing` are refused if they would change a stored cell, and `--missing` must keep the markers for which rows were dropped. `--thousands` is not checked against what an earlier release stored. Otherwise a fit is refused if it asks to read the stored cells in another way. If its own `--unknown` is written in its `--date-order` or `--time-format`, that option applies to the list alone.

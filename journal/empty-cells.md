@@ -56,3 +56,7 @@ The second gains because the complete rows are no longer counted by day for the 
 Their dropped rows stay lost, and `uncounted_days` names the days. `fe49e0b7` noted which days had such rows. For `e85b66e`, every day of a dataset with the option is named.
 
 **Tests.** `tests/tensor/test_empty_cells.py` holds files and datasets against a plain list of the rows. `test_incomplete_rows.py` in `tests/cli` and `tests/upgrade` go through clusters.
+
+## Cases that the manual leaves out
+
+- A row without its key is only counted. A row without a date is not in `rows` or `rows_by_day`, and is dropped with the last day of its add. Such rows are filed under the week of 1969-12-29.

@@ -16,3 +16,8 @@
 **Erased rows are counted,** because a report took an erasure for lost ridership. A list by version would grow with every nightly add that leaves such rows out. So the record has running totals, which each result copies, and two results tell what went between them. Days are kept only for an erasure of ten riders or more, since they would show when one person travelled.
 
 **Tests.** `tests/cli/test_erased_marks.py`, `test_warm_against_fresh.py`, `test_drop_guards.py` and `tests/simulation/test_undone_erasures.py`.
+
+## Cases that the manual leaves out
+
+- An erased rider also leaves the dataset's `--where` and `--leave-out`. A later add may give the list with or without that rider. Results do not name the riders of a dataset's `--where`.
+- `--exact-labels` holds only for the labels of its own list, so to lift the guard of an earlier erasure, list its label again. A UUID is erased in any spelling, and an id from a Parquet column of integers also as `700,021.00` or `1234 5678 0001`.

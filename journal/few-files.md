@@ -38,3 +38,7 @@ Files are now opened 16 at a time, and one of up to 16 kB is fetched whole.
 **What is left.** A limit remains, of about 110,000 files: by calculation 17 months of that feed. An add beyond it is refused before it reads.
 One add of thousands of new weeks can still outgrow the record, and learns that only at its commit. A dataset of format 3 with over 120,000 files can be fitted only in part until adds have merged it.
 The test counts the steps of placing, opening and writing, and not those of the commit, the listing or the upkeep.
+
+## Cases that the manual leaves out
+
+- A dataset holds about 110,000 stored files, which by calculation is 17 months of 3 billion taps a week. The files with the hashes of [corrected rows](../docs/datasets.md#corrections) count too, so a feed with corrections reaches the limit sooner. Beyond that an add is refused before it reads, until you drop old weeks.

@@ -45,3 +45,9 @@ No named winner was wrong. But most choices on such small tables end undecided, 
 An interval of the difference between two ranks, on the same cells, would decide more. It was not built: [an earlier trial](bugs/the-wrong-rank-can-be-kept.md) of it still named one wrong winner in 100 tables, and it would have needed a coverage of its own for each loss.
 
 **Wrong guess.** We expected the misses on tables with heavy tails. By count, the worst were the larger dense tables, at 82%: their intervals were 0.02 wide, and many missed by under 0.005. Hence the constant.
+
+## Cases that the manual leaves out
+
+- There is no interval for a large tensor with several long modes. Under `poisson`, that means over 2 million nonzeros, but fewer than 40 for each number in the factors of all modes but the longest. The limits are 500,000 and 100 under the other losses, and 50,000 and 40 for a dense table.
+- Where the measurement takes over 15 s, or time is out, it uses a smaller sample and the interval is wider.
+- A rank without an interval beats no other, and is beaten only by an interval that lies above its `fit`.

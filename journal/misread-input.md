@@ -46,3 +46,12 @@ doubts and a hash of its first entries.
 Re-saving two samples in 132 other forms found no misread. Left as they are: spreadsheet serials in a column that is not named as a
 time are numbers, full-width digits are other labels, and UTF-16 is refused rather than detected.
 Two more samples in 143 forms found one: a spreadsheet's `#DIV/0!` or `#REF!` became a label, so a broken column would be one very busy card. From edition 4 those are missing cells.
+
+## Cases that the manual leaves out
+
+- A zstd window may be 128 MiB, as with `--long=27`.
+- Two spellings of one label are refused wherever they lie: `4120.1` and `4120.10`, or a UUID, a hexadecimal id, a truth or a time of day written in two ways. So are `007` and `7`, unless one file has such pairs side by side.
+- With `--exact-labels`, a label in a list still matches cells that have padding around it.
+- Dates that are stored as midnights of UTC are refused if the zone would put them on the day before.
+- Quoted cells may hold line breaks only with `--multiline`. If each line of such a cell is as wide as a row, it looks like two stray quotes, and needs `--trust-quotes`. If both quotes also stand alone, like ditto marks, it needs `--trust-lone-quotes`.
+- As later input, a tensor in memory is matched by position. A file that starts at another index than the fitted input is refused.

@@ -36,3 +36,8 @@ A list of single dates for `--closed` would have made a year of working days 104
 A closed date that has rows is a day like any other. Counting it as none would misjudge a standing list of holidays with reduced service.
 
 **Limit.** A missing file is not noticed if other files have daytime rows of its date. [The last night's](bugs/a-missing-day-behind-a-night.md) no longer hide it. The exporter's manifest shows that.
+
+## Cases that the manual leaves out
+
+- In less than a week, first dates are also partial if they together have under half of every other's rows, unless the period is Monday to Friday or Saturday.
+- A closed date counts as no day, unless it has half of a usual day's rows. Any rows that it has are fitted. `anomalies` and `expected --per-week` take their share out, and the report and `changes` leave the date out.

@@ -15,3 +15,7 @@ A file may name a further zone, in a cell, a footer or a type. A node with anoth
 Datasets and results keep no rules, so that next year's rows get next year's. Rows that are stored stay as they were read.
 
 `zones.as_text` replaces Arrow's cast, and a test holds the two equal, since stored labels have Arrow's spelling.
+
+## Cases that the manual leaves out
+
+- If a file names another zone, as Hive's footers do, a node reads it only with the client's release of `tzdata`, and otherwise says so.

@@ -75,3 +75,8 @@ A lower threshold would mend nothing, since the components that are left mean so
 ## Since then
 
 A name is no longer enough: [it shows only the labels that ten riders use](labels-that-many-use.md). The exception for 20 riders [is gone](bugs/strip-judged-patterns-by-other-riders.md).
+
+## Cases that the manual leaves out
+
+- A filter on a column with a public name is shown if about a dozen riders use each of its labels. For a dataset's own filter, one add must have had that many. The period's own dates are shown if their column also gives a mode of hours, most are consecutive, and the fit found riders with more than one time in it.
+- A component is judged by the riders who made its pattern, even if they were erased since, or `--fix` has held it still. If their rows were never exported, it needs the spread of 36 equal riders.

@@ -20,3 +20,8 @@ Standard errors, in units of the fit, for a million draws:
 | Log links: follow the model's fibres through some nonzeros | Kept: 59,940 and 60,134, with errors of 240, from a quarter of the draws. For `bernoulli-logit` the error is about 0.002 to 0.007 of the fit with as few. Climbing from those nonzeros gained nothing. |
 
 A nonzero is such an anchor by a hash of its place, so parts can choose them alone. With many more clusters than anchors, the rest are met only by the margins' quarter of the draws.
+
+## The rules today
+
+- Losses with sampled zeros sum the cells with the largest margins, up to twice as many as the nonzeros. They estimate the rest from about a million, which training never sees. If the error exceeds 0.001 of the fit, they draw up to 16 times as many (4 times under a log link), or sum all. Under a log link they draw around up to 16 times as many nonzeros if the model has many separate peaks, and estimate any that remain out of reach from the nonzeros.
+- `verify` draws the same cells, and then checks them against a second sample, or against all cells if there are at most 134 million. The two must agree within six standard errors or 0.001 of the fit. It also fails a fit that it cannot confirm to within 0.01. Both samples follow the model, so both can miss the same cells.

@@ -81,3 +81,16 @@ Every Parquet file of a result had a column `label`, and our own checks for leak
 
 The test of a fall without cards passed at rank 16 for one seed in six. Five or six of the 16 components share the pattern that fell, and the verdict took their spread for this week's noise, so neither they nor the total of −12% were listed.
 With over four earlier weeks, that spread may now widen a component's variance only to twice what those weeks show. All six seeds then list the fall, and four did with a limit of four times. Twelve unchanged weeks at rank 16, with and without cards, listed nothing, and 190 of their 192 intervals held.
+
+## Cases that the manual leaves out
+
+- A label is new or has vanished only if it had more counts than chance could take, so a station of a trip or two is neither.
+- Cells that have gained over twice what any growth of the patterns explains are set apart, and reported as fitting none of them if they hold 0.5% of the counts.
+- On over 32 blocks the joint tables must be smaller in proportion.
+- A cell that an outage touched is left out of every week. A label's day that lost over half of its count is left out by itself. Where a table lacks the outage's mode, the outage touches all of that table's labels. So on a network of thousands of stations with outages on most days, the hours of the day cannot be compared.
+- For 47.6 million taps at 12,000 stations, the sums add about 5 ns a row to opening, and take 4.4 MB. Writing them and comparing 32 components takes the export about a second of one core. That is by `python -m benchmarks.sums` and one fit on a busy Xeon.
+
+| The tensor | Its tables |
+|---|---|
+| Up to a million cells, without the riders | One, by day, hour and all other modes |
+| Larger | Each mode by day and by hour, and jointly where that takes up to a million cells. With `--unknown`, all modes by day may take 8 million. |

@@ -113,3 +113,13 @@ All other corrections into dropped days pass. Those that may be old are refused 
 Refusing the last two would refuse every next file or late row. For the last, the greatest cell among the dropped rows could be kept. But a column of versions has its greatest in every week, so all new rows would be in doubt.
 
 **Tests.** `tests/tensor/test_contests.py` holds seeded histories against a plain account, for each order and each answer, and counts the hashes after drops and erasures. `tests/simulation/test_lost_rows.py` has their files under faults, and `tests/upgrade/test_dataset_order.py` what two releases stored. `tests/upgrade/test_unhashed_corrections.py` rewrites their files in seven ways, and `tests/cli/test_forgotten_hashes.py` has drops, erasures and `--reverts`.
+
+## Cases that the manual leaves out
+
+- The same is asked of a second copy of a corrected file beside its first, and of a corrected table that is added again.
+- With `--reverts`, a second copy beside the first is a file of its own, and no hashes are kept.
+- An add asks for `--settled-before` if a row's day has no hashes, because an earlier release stored it, it was stored under `--reverts`, or its hashes were damaged or had to go for lack of room. The add asks if the row would replace a different one. Once rows have been dropped or unloaded, or a label outside the key erased, it asks for any new key of such a day.
+- A date that is dropped already also holds for later drops. Once `--no-reverts` is remembered, any add that names a date keeps the stored rows of earlier days. Rows of a dataset without dates count as of 1970-01-01.
+- An add asks for `--order` only while no add has said `--order`, and only if a new file and a stored one have different rows for a key. It comes if the stored file's name is in doubt: it was renamed so that it sorts the other way, it only repeats an earlier file, or it is gone from another folder. It also comes if an old name is used again, or if only a suffix decides, as between `a-corrected.csv` and `a.csv`. Answer with `--order added`, `--order name` or `--moved`.
+- A dropped row still supersedes its key. So with `--order name`, a file that sorts before files with dropped rows must be added together with those, or with `--allow-overlap` if they correct none of its rows. Deleted files of another feed, as `rail/` is beside `bus/` and `rail-DATE.csv` beside `bus-DATE.csv`, hold up no add of a folder or a glob that covers both.
+- After an erased rider was removed from an input file: with a key, the add that recognises it must also name the files that corrected it, if their rows were dropped or unloaded.

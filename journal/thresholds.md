@@ -465,3 +465,13 @@ Over loopback, on a busy 32-vCPU AMD EPYC (Zen 4). Performance has whole jobs.
 | Calls of 4 MB | 520 MB/s | 350 MB/s |
 | Opening a connection | 1 ms | 14 ms |
 | Memory a connection, both ends, after bulk data (without the kernel's buffers) | 9 KB | 117 KB |
+
+## When `verify` disagrees
+
+`verify` recomputes the loss in float64, without the fit's decoders, shuffle or kernels. It ends with status 1 in these cases:
+
+- The loss, the null loss, the saturated loss or the total differs by over 1e-6 of its size, with [allowances](#verify) for float32 factors and sampled zeros.
+- The fit differs by over 1e-5, is above 1, or is not finite.
+- The number of nonzeros differs, or the input has a label that the result lacks.
+- A sampled loss is far from an independent sum, or its standard error differs by over a fifth.
+- A sampled fit cannot be confirmed to within 0.01.

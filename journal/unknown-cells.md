@@ -138,3 +138,26 @@ Another such model read `test_a_row_is_dark_if_all_the_time_that_it_may_stand_fo
 
 - Faint tables under `gamma` and `negative-binomial` take 370 to 870 exchanges with a mask, and 9 without, since `FaintSteps` knows none.
 - The list travels with the options to every reader, and is written with every change of the job's record. The mask goes to every node. Neither was measured on many nodes.
+
+## Cases that the manual leaves out
+
+- A label such as `N/A` is refused, since it may mean one station or all. So is a column without a name, unless it numbers the rows or another column is a mode.
+- A column of the list that is no mode is a remark. In a dataset it stays one, even if later files bring a column of that name.
+- A mode of another column of dates than `--dated-by` gets the outages if every row has the same date in both. It is refused if only most have, or if nine rows in ten have a date up to a week later or earlier, as with a day of settlement. Such a column's hours are refused if most rows have the same date, and an outage begins or ends within a day.
+- Without a mode that tells the weekday, weeks begin with `--since`, or else on Monday. The fit is refused if that leaves nothing of a label, or only weekdays that are unlike the period's.
+
+## Accuracy and time of whole commands
+
+These are three runs of each whole command, on 4 cores of a busy machine.
+
+    python benchmarks/unknown_cells.py outages WORK
+    python benchmarks/unknown_cells.py hidden WORK --table hangzhou-metro.parquet
+
+| Case | Fitted by | Error | Seconds |
+|---|---|---|---|
+| 26 million taps with 3% of station-hours dark, rank 32: the darkest thirtieth of the stations | Plain `fit` | −5.1% | 4.7–5.4 |
+| | `--unknown` | +0.02% | 5.3–6.3 |
+| Hangzhou's metro with 40% of station-days hidden, rank 30: mean relative error there | `--unknown` | 0.184–0.191 | 4.7–4.9 |
+| | pyttb 1.8.6, masked `gcp_opt` | 0.185–0.187 | 32–35 |
+
+Hangzhou's counts are from Xinyu Chen's `transdim`, which takes them from doi:10.5281/zenodo.3145403.

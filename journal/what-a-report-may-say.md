@@ -35,3 +35,9 @@ and the rest are named. Looking for more of the kind found three:
 The report withheld folders like `card=123` only where `card` was a hidden mode, so `C0000003.parquet` and a `card=` folder that was no mode both got through, as did all paths in a stripped result.
 No rule on names can tell a card's id from a date, so no path is shown: not the input's, the warm start's, or one in an event, whose text is cut at the first slash.
 The cost is that a report names its input only by its dates, number of files and size. The whole result still has the paths.
+
+## Cases that the manual leaves out
+
+- The report and `anomalies` treat a mode as a time if `--modes` made it from timestamps, or its labels are dates or English names of days. Integer columns count too if they are named like `hour`. Those like `hour_of_week` or `weekday` also need [`--week-starts`](../docs/input.md#numbered-days). Any other run of numbers is drawn as a curve if it is named for a time, or if the components vary smoothly along it.
+- A component's name, such as "Weekday mornings", always takes in its busiest hour.
+- A † marks each figure of which the model filled in half a percent or more.

@@ -22,3 +22,7 @@
 **Deleted:** `tensor/repeats/sketches.py`, `tensor/stored/overlaps.py`, three counters of the matcher, and the reading of earlier files. They are in `fe49e0b7`.
 
 **Tests.** `tests/cli/test_row_identity.py` and `test_crowded_minutes.py`.
+
+## Cases that the manual leaves out
+
+- An add is refused if the rows of a new file that equal stored ones, in every stored column, are over 0.1% of that file, or of the stored file that has them. The files of one add are also held against each other [as in a fit](../docs/repeats.md#without-a-key).

@@ -31,3 +31,8 @@ Without a mode of hours, an outage within a day counts three times its minutes. 
 ## The check
 
 tests/cli/test_unobserved.py has eight kinds of gap under four kinds of time modes, from files and datasets. Of its 32 combinations, 24 passed at first. Four showed that a dataset's sum by fares lost the list's column. Four asked for a period's sum where an average week was meant. Twelve run with the other tests.
+
+## Cases that the manual leaves out
+
+- If the mode of unobserved labels is not in `--by` and is too long to add, `anomalies` names them and leaves them out of all periods. If `strip` withheld one, no label that the copy lacks in that mode is judged.
+- A label that a stripped copy lacks may be one that `strip` withheld. `anomalies`, `track` and a warm start do not compare it, unless its share is over four times that of all the withheld ones.

@@ -32,3 +32,7 @@ Naming another column than the first rewrites every file, since each holds one w
 
 [An outage by `time` must reach a mode of `day`](bugs/a-datasets-outage-is-spread-over-a-column-of-dates.md), but not one of `issued`. Refusing both would leave no way to fit by the day of issue. Judging by the mode's labels fails where the cards were issued within the period. So the rows are counted.
 Treating a column that nearly agrees as the same would put a night's rows into cells that are declared dark, so that is refused.
+
+## Cases that the manual leaves out
+
+- A period or timed outages ask for `--dated-by` where the choice matters. A fit by dates, weeks or months alone also asks if a column that is no mode would keep other rows, whose two dates are over a day apart. Without it, a period that could go by several reads all of a dataset's weeks.

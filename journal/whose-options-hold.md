@@ -13,3 +13,9 @@ Results of e85b66e have no origins. Against the dataset's rows [an open outage l
 
 A dataset's filters are added to a result when it is exported, and not to the job, since they may name columns that are not stored. A list of `--leave-out` is recorded as a `--where`, because its column may be no mode of the fit.
 At first they were also applied to any dataset that lacked them. That put the result before the dataset: one that was begun again without a filter was fitted with 3,030 of 6,000 taps, and another that did not store the column was refused (erasures-2, erasures-8). They now hold only for files, and the report says where two datasets' filters differ.
+
+## Cases that the manual leaves out
+
+- The result of a dataset records the filters of its adds too, and they hold for later files unless a warm start filters the same column. They keep that dataset's `--day-starts`. They name no erased rider, so a fit of files that still have one includes that rider. A dataset goes only by its own, and its `--dated-by`, `--day-starts`, `--key`, `--order` and `--timezone` likewise replace another dataset's. `anomalies` refuses a filter that would leave out over 2% of the result's input, and warns if it cannot tell.
+- A label with no exact match in the result is matched across types, case, leading zeros and a UUID's dashes. Later input is refused if it has other modes, lacks the value column, or has a mode in which no label matches, apart from dates and refitted modes. A new column that looks like a count is refused too, unless the fit or the later command has `--count-rows`.
+- A fit's own list of outages replaces the dataset's rows with the same labels and start, and warm starts keep those rows until the dataset's entry changes. If a drop may have removed that entry, the warm start is refused until the outage is given again.
