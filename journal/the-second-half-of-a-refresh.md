@@ -45,6 +45,20 @@ So it is real, and a second step is needed. The gain that a pass could compute f
 
 The part of a result that is prepared during training was also made again whenever the job's record named another copy of a block or a dictionary. It now goes by their contents.
 
+## Together
+
+**The aim is missed.** These are `benchmarks/refresh.py` on 32 vCPUs of an EPYC, on different VMs and not in turns. The later commit also has others' changes to the add and the opening.
+
+| Seconds | Search | Train | Save | Export | Sum |
+|---|---|---|---|---|---|
+| `657ee745`, one refresh | 0.49 | 4.72 | 0.57 | 1.80 | 7.6 |
+| `34150f00`, four in a row | 0.71 | 4.25 | 0.71 | 0.43 | 6.1 |
+| | 0.47 | 4.07 | 2.07 | 0.00 | 6.6 |
+| | 0.50 | 3.83 | 0.69 | 1.08 | 6.1 |
+| | 0.64 | 3.92 | 0.70 | 0.35 | 5.6 |
+
+In the third, a node computed for 3.1 s of training, of which 2.7 were the two whole passes, and waited for 0.6. Its rendering took 0.6 s of a processor and 1.5 of the clock. The search is no shorter, since it now reads last week's private rows, which costs nearly what they save the counting pass.
+
 ## The command
 
 `status` imported 519 of our modules, and a refresh 545 before it submitted. Few edges caused that: a record named two small classes that lay beside the solvers, and a helper for messages lay in the coordinator's view. A greedy search of the import graph found them.
