@@ -7,14 +7,14 @@
 | Page | What it took the page to mean | What it could not understand | Words before | After |
 |---|---|---|---|---|
 | tutorial | From files to a report in eight steps | "The plain fit" was a third sense of that word. "20% is good" stood beside sample data that gives 10%. | 668 | 701 |
-| analysts | The same through a gateway | "Tested on Linux, without the modules that Windows lacks" | 420 | 445 |
+| analysts | The same through a gateway | "Tested on Linux, without the modules that Windows lacks" | 420 | 442 |
 | datasets | Keep rows on a cluster; add, correct, drop and erase them | Most of "Corrections"; "say one of these words"; "a dropped row still supersedes its key"; "hold up no add"; "lets go of them" | 3,030 | 2,307 |
 | input | Files, options, labels and times | The row of `--dated-by`; "a dataset goes only by its own"; "a truth"; "refitted modes" | 2,439 | 2,179 |
 | results | What a result has, and the commands that read it | "Held the fit to fresh data"; "the spread of 36 equal riders"; the table of sums | 2,570 | 2,003 |
 | comparing | How a change is told from chance | "A fall must also exceed the rise in rows"; "emptied dates"; the fallbacks of `anomalies` | 2,772 | 1,820 |
 | repeats | A key, or else a rough guard | "Lost seconds"; "up to 512 keys of each length and case are sought" | 592 | 531 |
 | unknown | Declaring outages | "A column of remarks stays one"; "warm starts keep that word"; "a level" | 1,052 | 910 |
-| operating | Monitoring, replacing machines, and the queue | "It stays safe unless"; "rows count a quarter"; "a job that three of them have passed" | 1,441 | 1,453 |
+| operating | Monitoring, replacing machines, and the queue | "It stays safe unless"; "rows count a quarter"; "a job that three of them have passed" | 1,441 | 1,429 |
 | troubleshooting | Stalls, and starting the ledger | "Gone back" and "its candidates" were never defined. "An earlier copy is refused" | 1,175 | 1,210 |
 | backup | The scripts, and erasures after a restore | "If all are, restore the former hosts"; "looks like one without jobs" | 1,507 | 1,535 |
 | promises | What holds under failures | "Set aside", "candidate", "period", "generation", "the operator's word"; the head of the table of waits | 3,120 | 3,214 |
@@ -31,14 +31,14 @@ One sentence was no longer true: `anomalies` was said to be queued as a job, but
 
 ## What was done
 
-- Sentences that it could not understand were written out, with the reason before the rule. The glossary gained seven words that the promises use. No promise was removed, and those that were reworded say the same.
+- Sentences that it could not understand were written out, with the reason before the rule. The glossary gained seven words. No promise was removed, and those that were reworded say the same.
 - A refusal left the manual if its message names the cause and the options to type. That was checked by reading the messages in the source, and not by provoking each one.
 - Rare cases, thresholds and long tables moved to the entry of their design, mostly under "Cases that the manual leaves out" and mostly in their old words. [The figures of the comparison](comparing-counts.md#the-figures) and [of unknown cells](unknown-cells.md#accuracy-and-time-of-whole-commands) moved whole, and their pages keep the headline figures with the misses.
 - What concerns only the data of earlier releases is in the changelog's upgrade steps.
 
 | The other pages | Words before | After |
 |---|---|---|
-| algorithm | 1,772 | 1,772 |
+| algorithm | 1,772 | 1,576 |
 | cli | 1,657 | 1,666 |
 | convergence | 877 | 877 |
 | deploying | 523 | 523 |
@@ -49,18 +49,18 @@ One sentence was no longer true: `anomalies` was said to be queued as a job, but
 | glossary | 477 | 607 |
 | known-issues | 158 | 158 |
 | losses | 1,185 | 1,065 |
-| machines | 837 | 837 |
+| machines | 837 | 841 |
 | memory | 440 | 440 |
 | object-storage | 360 | 364 |
 | python | 782 | 782 |
 | recipes | 952 | 899 |
 | security | 836 | 845 |
-| testing | 897 | 897 |
+| testing | 897 | 786 |
 
 Some of these also changed for new features meanwhile.
 
 ## The aim is missed
 
-Without the page of performance, docs/ went from 38,074 words to 35,556. Few cases had ended: most of what went is still true, and only moved. Plain sentences are also longer than the ones that they replace, so some pages grew.
+Without the page of performance, docs/ went from 38,074 words to 35,226. Few cases had ended: most of what went is still true, and only moved. Plain sentences are also longer than the ones that they replace, so some pages grew.
 
 The promises, the stored formats, the list of commands and the backup page take over 8,000 words, and may lose no fact. Reaching 22,000 would take fewer features and options, or would leave behaviour that users meet undocumented.

@@ -175,3 +175,8 @@ Each had DuckDB's nonzeros and total, and passed `verify`. Each of the 27 kept b
 Beside two to four fits with priority, on a busy host, a job of 8 s took 128 s, and `status` said only `running`. A cancel took 1.1 s and no machine was named slow, but one job was [called stalled](bugs/a-job-that-gave-way-was-called-stalled.md).
 
 As second reader: `test_threads.py` still demands four fifths for priority, within the same 0.02, though no longer against three jobs. `test_large_values.py` still compares the whole record.
+
+## The rules today
+
+- Each submitter's jobs of similar size start in the order of submission, and each runs at most three such jobs on a node. Jobs of about a second go three to a node in all. Smaller jobs get the cores first, but a larger one still gets a third of the time.
+- A job with priority gets 97% of each node at first, and five sixths after about 15 s. Beside two or more such jobs, the rest share a third, and `status` says whom they give way to. A job that three of them have passed becomes as urgent as they are.

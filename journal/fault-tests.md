@@ -615,3 +615,13 @@ All runs had `--nodes 6 --machines 6 --zones 3 --datasets`, on cores that also r
 | `ac45ecaa` | `--seconds 600 --seed 4101` | 63 | 67 | Not noted | Not noted | 104,628 | 3.6 s |
 
 The second and third broke no rule. The first broke only "the run covers every case", twice, by our choice of options. One analyst submits no job beside another, and the time was up before a negative-binomial job had been exported after a recovery.
+
+## How to run them on separate machines
+
+To run them on separate machines, set the same `OPENBLAS_CORETYPE` on all:
+
+1. Start each machine with `python -m tests.faults.machine run` in place of `elastic-cp node`.
+2. Start the clients with `python -m tests.faults --out DIR --nodes N --cluster FILE --data FOLDER`.
+3. Inject faults by any means. Note each with `tests.faults.machine fault`, and each loss of the ledger's majority with `tests.faults.machine outage`.
+4. Three minutes after the last fault, run `tests.faults.machine audit` on each machine.
+5. Copy all records into `DIR/record`, and check them with `--check --clock-error 0.1 --stall-limit 5`.

@@ -198,3 +198,7 @@ began a center without them. Later writes were fenced, so nothing wrong was stor
 
 **Seed 3700146, on `df0c8b9`.** On one host, a shared listing hung below a relay for a raised patience of 60 s. The refusal was sent again directly, and waited 60 s more. It now refuses at once
 where a read still hangs, as a whole listing does (`test_hung_reads.py`). By our reading other reads that are refused on the tree can still wait twice, which costs only time.
+
+## The ranges of seeds
+
+Seeds 400,000,000 to 400,999,999 have all that production runs: measured speeds, summed exchanges and stops on notice. In seeds 300,000,000 to 300,999,999, with `--datasets`, the dataset has a filter. In seeds 100,000,000 to 100,999,999 a block holds only the rows that it touches, as with `--wide` in the long fault test. Add 500,000,000 to any kind for zones.

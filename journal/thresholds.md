@@ -475,3 +475,12 @@ Over loopback, on a busy 32-vCPU AMD EPYC (Zen 4). Performance has whole jobs.
 - The number of nonzeros differs, or the input has a label that the result lacks.
 - A sampled loss is far from an independent sum, or its standard error differs by over a fifth.
 - A sampled fit cannot be confirmed to within 0.01.
+
+## Special cases of the algorithm
+
+- With ten blocks or more and 16.8 million nonzeros, the slowest tenth [cut their passes short](the-slowest-machines.md) from the second whole pass on. Such a block moves its counts by the part of the pass that it has made, and goes on from there in the next period. The cuts end if the counts would lag by over 1/16 of a step on average.
+- A tensor is **wide** if a shared mode has over 32,768 rows. Its search is one generation of at least three trials, which begin on the 16,384 busiest rows or on groups. A searcher holds at most the 131,072 busiest rows of each mode, and under a signed loss only those that carry 90% of the squared margins. Training starts the other rows as it does new labels.
+- Where steps sample their zeros, groups hold at least 256 slices, which hides the noise of single ones. So a tensor of up to 16,384 slices goes on from its first convergence with **thorough** steps, until all 512 groups converge. These visit every cell if there are at most 4 million, or 33 million under a log link. Otherwise they draw far more cells than before, and the job ends as `stopped` if 300 such passes bring no convergence.
+- Under a log link with sampled zeros, $G$ counts as at least 1% of the deviance. From 16.8 million nonzeros a thread, a Poisson fit that is near convergence after its first whole pass may estimate the next three from a sixteenth to an eighth of the slices. Each counts as two thirds of a pass in the pace. A block with a very busy slice makes real passes.
+- A slow Poisson fit of under 32,768 slices goes up to twice as far if some group has gained little.
+- The search ends when at least four trials are within 0.05% of the best, or after three generations and 20 trials, or up to 40 on a very small or very large tensor. With 12 searchers or more, two generations are enough.
