@@ -34,3 +34,18 @@ def test_the_weekly_job_is_admitted_on_one_machine(nodes, has_gb):
     extent = needs.Extent(rows, rows, 1, (40_000_000 // nodes, 12_000, 168, 9), (0,) * 4)
     memory = needs.block_memory(extent, Grid((nodes, 1, 1, 1), 0), Settings(rank=32))
     assert 21e9 + 3 * 5.1e9 < needs.host_bytes([[memory]] * nodes, has_gb * 10**9) < has_gb * 1e9
+
+
+@pytest.mark.parametrize(
+    ("loss", "routes", "gigabytes", "threads"),
+    [
+        ("poisson", 12_000, 64, 1),
+        ("poisson", 3_000_000, 64, 8),
+        ("poisson", 3_000_000, 512, 1),
+        ("poisson", 30_000_000, 64, 32),
+        ("gaussian", 3_000_000, 128, 4),
+    ],
+)
+def test_nodes_share_a_block_if_their_replicas_would_not_fit(loss, routes, gigabytes, threads):
+    settings = Settings(rank=32, loss=loss)
+    assert needs.threads_for_room((40_000_000, routes, 168), settings, 32, gigabytes * 10**9) == threads

@@ -183,12 +183,20 @@ async def survey(view: View, inputs: Inputs) -> Survey | None:
     return merge_surveys(surveys) if surveys else None
 
 
+def _threads(view: View, sizes: Sequence[int], rows: int, workers: Sequence[Member]) -> int:
+    """For each block: as many as its entries call for, or more if there is no room for so many replicas."""
+    nodes, memory = Counter(node.host for node in workers), block_placement.host_memory(view)
+    settings, fewest = view.spec.settings, min(nodes.values())
+    for_room = (needs.threads_for_room(sizes, settings, own, memory[host]) for host, own in nodes.items())
+    return max(threads_for(sizes, rows, list(nodes.values()), settings), min(max(for_room), fewest))
+
+
 def place_grid(view: View, inputs: Inputs, merged: Survey) -> Grid:
     spec, rows = view.spec, shuffle_steps.rows_of(inputs)
     workers = block_placement.workers_to_cut_for(view) or view.workers
     by_host, threads = list(Counter(node.host for node in workers).values()), 1
     if spec.grid is None and spec.assigns is None and not spec.settings.fix:
-        threads = threads_for(estimate_sizes(merged, rows), rows, by_host, spec.settings)
+        threads = _threads(view, estimate_sizes(merged, rows), rows, workers)
     places = sum(nodes // threads for nodes in by_host)
     is_wide = not is_narrow(estimate_sizes(merged, rows), spec.settings.rank)
     blocks = _block_count(view, places, rows, spread_out=is_wide)

@@ -38,6 +38,8 @@ SHARE_FOR_STREAMING = 0.3
 KEY_BYTES = {"integer": 5, "text": 10}
 SHARE_FOR_READING = 0.15
 """Of a host's memory. It matters where a host runs many more nodes than it has cores."""
+SHARE_FOR_REPLICAS = {True: 0.4, False: 0.8}
+"""Of a host's memory, by whether the loss is Poisson. The others use only one core for each block."""
 LABEL_BYTES = 96
 """While labels are gathered, to build a block or to search: each with its margin, and their copies."""
 POISSON_COPIES = (4.25, 14)
@@ -156,6 +158,13 @@ def shared_rows_bytes(problem: Problem) -> int:
     """The part of a block's training that does not grow with its slices."""
     rows = sum(problem.shape) - problem.shape[problem.slice_mode]
     return rows * 4 * problem.settings.rank * _copies(problem.settings)[1]
+
+
+def threads_for_room(sizes: Sequence[int], settings: Settings, nodes: int, has_bytes: int) -> int:
+    """The fewest of a host's nodes that must share a block, so that the replicas leave it room."""
+    replica_bytes = (sum(sizes) - max(sizes)) * 4 * settings.rank * _copies(settings)[1]
+    least = replica_bytes * nodes / (SHARE_FOR_REPLICAS[settings.is_poisson] * has_bytes)
+    return next((count for count in range(1, nodes) if count >= least and nodes % count == 0), nodes)
 
 
 def _training_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
