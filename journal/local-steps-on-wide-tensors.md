@@ -46,5 +46,5 @@ measured at over 1.5 passes, which is from the third period on.
 | | `sync` | 8 to 10 | 5.2 to 6.3 | 9.3 to 11.1 | 0.08247 to 0.08265 |
 | | `average` | 16 to 17 | 13.2 to 14.0 | 19.0 to 20.2 | 0.08241 to 0.08254 |
 
-**`elastic` is no quicker than `sync` here,** and twice as quick as `average`. On the second tensor it made 8.8 exchanges on average against 9.3, which three runs cannot tell from chance.
+**`elastic` is no quicker than `sync` here,** and twice as quick as `average`. On the second tensor it made 8.8 exchanges on average against 9.3, which three runs cannot tell from chance. They did not record which periods had a second pass.
 After a search these fits need 5 to 10 exchanges. The first two measure the costs and the last is the refit, so few are left to save. My guess that dear exchanges would be where local steps win was wrong for such short fits.
