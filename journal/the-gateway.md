@@ -28,6 +28,7 @@ Reports and changes could have gone to the gateway. They run on the client, so t
 - **The job decides, and never the caller's copy of a result.** A result is a folder that anyone can edit. A forged one could make `card` public, or hand a filter on one card to a dataset's fit, whose success would tell whether that card rides. So the gateway takes only a job's id. The cost is that a deleted job cannot be a warm start.
 - **The check is at the export.** An operator's job may have `--public card` or `--where card=X`. So the public modes are narrowed by the reader's token, and the riders are counted then.
 - **A derived column can pass for another.** `station+card` counts as a riders' mode, so one rider with ten stations would be ten riders. A lookup to a column named `hour`, or to the names of weekdays, would show a station of one rider. Both are refused.
+- **A leak that a second tester found.** Dates could be public if their column dated the fit. But a fit is dated by whatever dates it has, so `born:date` showed each birthday, with that one rider's sums. Now only the dataset's own dated column counts.
 - **Messages.** The ledger's summary, "the input was refused", would leave an analyst with a typo helpless. A list of safe messages would rot. So quoted texts, paths and words with digits are masked, and only the submitter gets even that. The options that make messages quote riders are refused before.
 - **Not solved: differences.** A fit with `station!=X` beside one without shows X's counts, however few its riders. Noise or an audit of all queries would close that, and neither was tried.
 

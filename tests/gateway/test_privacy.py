@@ -1,6 +1,8 @@
 """Nothing that a viewer or an analyst can get names a card, or tells of a few riders."""
 
 import json
+import re
+from datetime import date, timedelta
 from functools import partial
 
 import pyarrow as pa
@@ -165,6 +167,36 @@ def test_sizes_and_names_go_by_the_numbers_of_the_stripped_result(site):
     assert sum(elastic_cp.assign(result, "dataset:taps", summary=True, **on)["riders"].to_pylist()) > 700
     named = elastic_cp.fit("dataset:staffed", warm_start=result, names={"c1": "Ours"}, **on)
     assert named.summary.component_names == ["", "Ours", ""]
+
+
+@pytest.mark.parametrize("dated_by", [None, "tapped_at"])
+def test_only_the_datasets_own_dates_can_be_public(site, tmp_path, dated_by):
+    rows = week(0)
+    born = [date(1960, 1, 1) + timedelta(11 * int(card[1:])) for card in rows["card"].to_pylist()]
+    rows, columns = rows.append_column("born", pa.array(born)), [*COLUMNS[:3], "born"]
+    site.cluster.dataset(f"people-{dated_by}".lower()).add(
+        rows, modes=columns, dated_by=dated_by, no_key=True
+    )
+    analyst, data = site.of("analyst"), f"dataset:people-{dated_by}".lower()
+    for part, public in (("date", ["date"]), ("date", ["born:date"]), ("weekday", [])):
+        options = {"modes": ["card", "station", f"born:{part}"], "public": public}
+        assert isinstance(attempt(analyst.submit, data, 3, **options), Forbidden)
+        assert isinstance(attempt(elastic_cp.inspect, data, cluster=analyst, **options), Forbidden)
+        (job := site.cluster.submit(data, 3, **options)).wait()
+        result = analyst.job(job.id).export(tmp_path / job.id)
+        assert result.exported_modes == ("station",) and not result.summary.dates
+        assert b"%day" not in text_under(result.path)
+        later = elastic_cp.fit(data, warm_start=result, cluster=analyst)
+        assert later.exported_modes == ("station",) and b"%day" not in text_under(later.path)
+        page = site.gateway.request("GET", f"/jobs/{job.id}/report", site.tokens["viewer"]).body
+        assert b"Mill Lane" in page and not re.search(rb"19[67]\d-", page)
+    assert isinstance(attempt(analyst.submit, data, 1, where="born:weekday=mon"), Forbidden)
+
+
+def test_a_datasets_own_filter_counts_as_the_fits(site):
+    site.cluster.dataset("few").add(week(0), modes=COLUMNS, where="card=C000200,C000201", no_key=True)
+    with pytest.raises(Forbidden, match="withheld"):
+        elastic_cp.fit("dataset:few", 1, modes=["station", "tapped_at:hour"], cluster=site.of("analyst"))
 
 
 def test_an_operator_can_name_further_public_columns(site):

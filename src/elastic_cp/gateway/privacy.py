@@ -83,19 +83,31 @@ def check_filters(
             raise needs_labels("--where with a long number")
 
 
-def check_public(token: Token, named: Sequence[str], is_own_input: bool) -> None:
-    """It only refuses early. `with_allowed_public` decides what a result shows."""
+def check_times(token: Token, names: Sequence[str], dated_by: str | None) -> None:
+    """Of modes and filters. Even the weekday of a birthday would give sums by birthday."""
+    for column in (own.strip().lower().rpartition(":")[0] for own in names):
+        if column and column not in ((dated_by or "").lower(), *token.public):
+            raise needs_labels(f"a part of {column[:100]}, which is not the time that dates the dataset,")
+
+
+def check_public(token: Token, named: Sequence[str], modes: Sequence[str] | None, is_own_input: bool) -> None:
+    """`modes` have passed `check_times`. They are None for a fit, whose export decides what it shows."""
+    asked = [own.strip().lower() for own in modes or ()]
+    parts = {form for own in asked if ":" in own for form in (own, own.rpartition(":")[2])}
+    parts -= {own for own in asked if ":" not in own}
     for name in (each.strip().lower() for each in named):
-        is_allowed = name in token.public or name.rpartition(":")[2] in TIMES
-        if not (is_allowed or (is_own_input and not are_riders(name))):
+        is_a_part = name.rpartition(":")[2] in TIMES and (modes is None or name in parts)
+        if not (name in token.public or is_a_part or (is_own_input and not are_riders(name))):
             raise Forbidden(
                 f"--public {name} needs a token that was made with --private-labels, or with --public {name}"
             )
 
 
-def with_allowed_public(token: Token, summary: Summary, is_own_input: bool) -> Summary:
-    """Whoever submitted the job may have been allowed more than this token is."""
-    dated_by = summary.made_from(summary.dated_by)[0] if summary.dated_by else None
+def with_allowed_public(token: Token, summary: Summary, dated_by: str | None, is_own_input: bool) -> Summary:
+    """Whoever submitted the job may have been allowed more than this token is.
+
+    `dated_by` is its dataset's column. A fit is dated by any column with dates, which may be birthdays.
+    """
 
     def is_public(mode: str) -> bool:
         if mode.lower() in token.public:
@@ -104,6 +116,13 @@ def with_allowed_public(token: Token, summary: Summary, is_own_input: bool) -> S
         return mode in summary.public and (is_a_date or (is_own_input and not are_riders(mode)))
 
     return replace(summary, public=list(filter(is_public, summary.modes)))
+
+
+def of_other_dates(token: Token, summary: Summary, dated_by: str | None) -> list[str]:
+    """The modes made from other times than its dataset's. A fit's sums may go by their days."""
+    allowed = (dated_by or "").lower(), *token.public
+    timed = (mode for mode in summary.modes if summary.made_from(mode)[1] or mode == summary.dated_by)
+    return [mode for mode in timed if dated_by and summary.made_from(mode)[0].lower() not in allowed]
 
 
 def why_withheld(status: Status) -> str | None:

@@ -27,6 +27,7 @@ from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, Forbidden, InputErr
 from elastic_cp.gateway import privacy, rules
 from elastic_cp.gateway.acting import ActingCluster, job_id
 from elastic_cp.gateway.unpacking import Unpacking, parameters_of, typed
+from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.tensor.input.inspection import Inspection
 from elastic_cp.tensor.labelling.users import HANDFUL
@@ -35,6 +36,11 @@ MOST_RIDERS_FETCHED = 1_000_000
 """Of more, a stripped result is made without their rows. It then cannot count each component's members."""
 _CLASSES = {"cluster": Cluster, "job": Job, "dataset": Dataset}
 _TABLE = "table.parquet"
+
+
+def _dated_by(dataset: DatasetRecord | None) -> str | None:
+    dated = dataset.schema.dated_mode if dataset and dataset.schema else None
+    return "+".join(dated.sources) if dated else None
 
 
 class Session:
@@ -96,7 +102,7 @@ class Session:
         if self._name == "cluster.delete":
             return self._cluster.delete(arguments.get("id", ""), *arguments.get("more", ()))
         if self._name == "assign" and not self._token.sees_labels and "data" not in arguments:
-            omitted = arguments["result"].strip(self._new_folder("result")).summary.omitted_components
+            omitted = self._strip(arguments["result"], self._new_folder("result")).summary.omitted_components
             return privacy.shown_sizes(FUNCTIONS[name](**arguments), omitted)
         if not kind:
             return FUNCTIONS[name](**arguments)
@@ -130,7 +136,13 @@ class Session:
                 raise Forbidden(f"job {job} is not a fit of yours, so that needs an operator's token")
 
     def _check_privacy(self, arguments: dict[str, Any]) -> None:
-        privacy.check_public(self._token, several(arguments.get("public") or ()), self._is_of_own_files)
+        modes = several(arguments.get("modes", ()))
+        privacy.check_public(
+            self._token,
+            several(arguments.get("public") or ()),
+            None if self._name == "cluster.submit" else modes,
+            self._is_of_own_files,
+        )
         if self._name in ("job.logs", "job.versions"):
             self._status_unless_withheld(self._call.of)
         if self._name == "assign" and not are_riders(arguments.get("mode", "card")):
@@ -138,10 +150,11 @@ class Session:
         if self._is_of_own_files:
             return
         lookups = arguments.get("lookup", ())
-        privacy.check_derived(self._token, several(arguments.get("modes", ())), lookups)
-        if arguments.get("where"):
-            dated_by = self._cluster.dataset(dataset_in(arguments.get("data")) or "").show().dated_by
-            privacy.check_filters(self._token, arguments["where"], lookups, dated_by)
+        privacy.check_derived(self._token, modes, lookups)
+        if name := dataset_in(arguments.get("data")):
+            dated_by, where = _dated_by(self._cluster.dataset(name)._record()), arguments.get("where", [])
+            privacy.check_times(self._token, [*modes, *(own["name"] for own in where)], dated_by)
+            privacy.check_filters(self._token, where, lookups, dated_by)
         if "by" in arguments and "result" in arguments:
             privacy.check_by(arguments["result"].summary, several(arguments["by"]))
 
@@ -150,8 +163,19 @@ class Session:
         is_own = status.job == job_id(self._token, status.submitted_at)
         return is_own and status.submitter == self._token.name and not dataset_in(list(status.inputs) or None)
 
+    def _dataset_of(self, name: str | None) -> DatasetRecord | None:
+        with contextlib.suppress(InputError):  # It has been deleted.
+            return self._cluster.dataset(name)._record() if name else None
+        return None
+
+    def _strip(self, whole: Result, out: Path, omit: Iterable[str] = ()) -> Result:
+        dated_by = _dated_by(self._dataset_of(read.name if (read := whole.summary.dataset) else None))
+        return whole.strip(out, omit=[*omit, *privacy.of_other_dates(self._token, whole.summary, dated_by)])
+
     def _status_unless_withheld(self, job: str) -> Status:
         status = self._cluster._job(job).status()
+        if dataset := self._dataset_of(status.dataset):
+            status = replace(status, filters=(*status.filters, *(own.name for own in dataset.options.where)))
         if not (self._token.sees_labels or self._is_own_input(status)) and (
             why := privacy.why_withheld(status)
         ):
@@ -171,7 +195,10 @@ class Session:
         result = self._cluster._job(job).export(
             self._new_folder(job), version=version, omit=omit, stall_timeout=stall_timeout, **more
         )
-        summary = privacy.with_allowed_public(self._token, result.summary, self._is_own_input(status))
+        dated_by = _dated_by(self._dataset_of(status.dataset))
+        summary = privacy.with_allowed_public(
+            self._token, result.summary, dated_by, self._is_own_input(status)
+        )
         result.summary = replace(summary, events=privacy.shown_events(summary.events))
         return result, status
 
@@ -188,7 +215,7 @@ class Session:
         **more: Any,
     ) -> Result:
         whole, _ = self._whole(job, version, stall_timeout, **more)
-        return whole.strip(out or self._new_folder(job), omit=several(omit))
+        return self._strip(whole, out or self._new_folder(job), several(omit))
 
     def _named_result(self, argument: str, name: wire.ResultName) -> Result:
         """Others' own copies could be forged, so as to make a private mode public or to probe for a label."""
@@ -209,7 +236,7 @@ class Session:
         # What goes with the caller's own files is open to any option and any message, so it must be theirs.
         if is_of_own_files or (argument == "warm_start" and not self._is_of_own_files):
             return whole
-        return whole.strip(self._new_folder(name.job))
+        return self._strip(whole, self._new_folder(name.job))
 
     def _shown(self, value: Any) -> Any:
         if self._token.sees_labels:
