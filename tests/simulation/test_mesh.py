@@ -12,6 +12,7 @@ from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.placement import replica_holders
 from elastic_cp.protocol.load import load_steps
 from elastic_cp.protocol.search import generation_steps
+from elastic_cp.protocol.train import routes
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, request, scenario, training
 from tests.simulation.test_placement import cluster
@@ -36,6 +37,17 @@ def test_survivors_keep_their_places_and_reach_each_other_in_two_hops(seed):
         hop = mesh.next_hop(source, destination)
         assert destination in peers[hop]
         assert hop in peers[source] or len(peers[source] & peers[destination]) == 0
+
+
+@pytest.mark.parametrize("count", [36, 37, 64])
+def test_a_spare_that_has_a_block_finds_a_relay_whichever_row_is_lost(count):
+    known = addressed(count)
+    whole = arrange(known, known)
+    for row, spare in itertools.product(range(whole.height), known):
+        left = [node for node in known if node.address not in whole.row(row) and node != spare]
+        mesh = arrange(known, left)
+        assert mesh.row(mesh.place(spare.address).row)
+        assert all(relay in mesh for relay in routes._by_row([*left, spare], left[0], mesh).values())
 
 
 def test_among_512_a_node_has_44_peers_and_its_copies_add_at_most_three():

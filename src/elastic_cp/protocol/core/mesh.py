@@ -48,10 +48,11 @@ class Mesh(msgspec.Struct, frozen=True, dict=True):
         return self.places[index] if index < len(self.places) else None
 
     def place(self, node: str) -> Place:
-        """A node outside the mesh borrows a place, whose peers it then uses."""
+        """A node outside the mesh borrows a place in a row that has nodes, and then uses its peers."""
         if own := self._places.get(node):
             return own
-        return Place(*divmod(zlib.crc32(node.encode()) % max(1, len(self.places)), self.width))
+        row, column = divmod(zlib.crc32(node.encode()) % max(1, len(self.places)), self.width)
+        return Place(next(filter(self.row, [*range(row, self.height), *range(row)]), row), column)
 
     def row(self, row: int) -> list[str]:
         return [node for node in self.places[row * self.width : (row + 1) * self.width] if node]
