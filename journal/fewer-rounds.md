@@ -47,6 +47,7 @@ The other changes answer what only the real machines showed:
 - We expected the ledger's writes to count. They are about 20, and take 0.4 s together, much of it beside other work. The leader's own work for each node, file and shard was several times that.
 - We took the long build for slow sorting. It was the wait for a dozen owners of sums.
 - We first took the range from every 64th node. Only the leader and the ledger's hosts are busy, so the test of 8,192 nodes rightly found 127 workers without a block.
+- We judged the labels' copies beside the round that measures the baseline. A zone that came back during that round then got no copy before the commit, which broke P1. They are judged last again, which costs a round that the table does not have.
 - A test of mixed-up replies caught its planted bug only by timing, and stopped doing so when the rounds changed. It now makes the replies differ on every seed.
 
 ## What stands in the way

@@ -107,9 +107,9 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measure = m.MeasureBaseline(view.epoch, problem, masked.unobserved)
     senders = (*view.owners, *view.blocks) if writer.deferral.lasts else ()  # Or third copies cost a write.
-    measured, dictionaries = await both(
-        view.each(view.blocks, lambda _: measure), durability.secured(view, with_sums, senders)
-    )
+    measured = await view.each(view.blocks, lambda _: measure)
+    noting = await writer.quoting([("--unknown: a note on its list", note) for note in masked.notes])
+    dictionaries = await durability.secured(view, with_sums, senders)  # Last, since it judges for the commit.
     terms = list(itertools.chain(*measured.values()))
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     layout = Layout(
@@ -137,8 +137,6 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         memory=memory,
         dataset=inputs.dataset and replace(inputs.dataset, counts=DayCounts()),
     )
-
-    noting = await writer.quoting([("--unknown: a note on its list", note) for note in masked.notes])
 
     def commit(record: JobRecord) -> JobRecord:
         shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
