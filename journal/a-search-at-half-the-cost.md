@@ -69,13 +69,15 @@ Four searchers and four seeds. Each cell has the seconds, the mean fit and the w
 | | Bike trips, rank 8 | Metro, 8 | 200 riders, 8 | `neighbourhoods`, 32 | `lines`, 16 | `commuters`, 24 |
 |---|---|---|---|---|---|---|
 | Before | 5.5 | 9.3 | 1.06 | 3.2 | 4.7 | 4.1 |
-| **Half the trials** (taken below rank 32, but not for the 200 riders) | 2.6, 100.06, 100.02 | 4.7, 100.05, 99.98 | 0.63, 99.69, 99.51 | 2.1, 99.84, 99.71 | 2.9, 99.89, 99.77 | 2.7, 100.00, 99.97 |
+| **Half the trials** (taken below rank 32, above 500,000 nonzeros) | 2.6, 100.06, 100.02 | 4.7, 100.05, 99.98 | 0.63, 99.69, 99.51 | 2.1, 99.84, 99.71 | 2.9, 99.89, 99.77 | 2.7, 100.00, 99.97 |
 | One round for a child | 3.0, 99.99, 99.83 | 5.6, 100.11, 99.99 | 0.77, 99.87, 99.71 | 2.3, 99.85, 99.64 | 3.9, 99.85, 99.70 | 2.8, 99.98, 99.92 |
 | Half the memories | 3.1, 99.83, 99.72 | 5.3, 100.10, 100.02 | 0.90, 99.76, 99.53 | 2.5, 99.66, 99.60 | 4.1, 99.85, 99.67 | 2.5, 99.95, 99.82 |
 | Four inner steps in place of eight | 5.1, 100.03, 99.98 | 7.1, 99.55, 99.39 | 1.18, 99.94, 99.61 | 3.2, 99.98, 99.88 | 4.7, 99.93, 99.81 | 4.4, 99.97, 99.89 |
 | Slices' rows kept between visits | 4.1, 100.05, 100.02 | 5.5, 100.03, 100.01 | 0.91, 99.97, 99.62 | no change | no change | no change |
 
-The 200 riders lost over 0.3%, so tensors of up to 50,000 nonzeros keep their trials. With half of them, two tests on such tensors also failed (`test_no_512th_of_a_few_riders_gains_a_quarter_more`, and `test_few_slices_with_many_patterns_are_each_at_rest` under `bernoulli-odds`). Their fits ended as `stopped`, so on tiny tensors convergence depends on the start. That was not mended.
+The 200 riders lost over 0.3%, so small tensors keep their trials. With half of them, two tests on such tensors also failed (`test_no_512th_of_a_few_riders_gains_a_quarter_more`, and `test_few_slices_with_many_patterns_are_each_at_rest` under `bernoulli-odds`). Their fits ended as `stopped`, so on tiny tensors convergence depends on the start. That was not mended.
+
+We first drew the line at 50,000 nonzeros, and two more tests failed above it. Beside three giants, with 61,000 nonzeros and two searchers, 2 of 24 seeds ended over 2% short with half the trials, and none with all. A fit of 118,000 nonzeros with weak patterns ended as `stopped` after 400 exchanges, though its fit was 1% higher than that of the one that converges. The line is now at 500,000. We did not measure how often half the trials miss a pattern above it.
 
 We took the last row for a free gain, and built it. Then a table with hubs converged far short of its planted model, and a fit under `beta` ended 1.5% lower. Both recovered without it. It is in `experiments/rows_kept_between_visits.patch`.
 

@@ -34,7 +34,7 @@ MANY = 12
 """So many trials side by side are worth the third generation. The first heats then reach further down."""
 WIDE_ROWS = 1 << 15
 """A shared mode with more makes every trial dear, and further trials gain little."""
-SMALL = 50_000
+SMALL = 500_000
 """Nonzeros. On fewer, optima differ more and trials cost little, so low ranks get up to twice as many."""
 LARGE = 50_000_000
 """Nonzeros. Few nodes take longer to train on more than to search, so their trials count the least too."""
