@@ -232,7 +232,8 @@ class Controller:
         return math.inf if self.plan.barrier else min(ready.values()) + GATHER_S
 
     def hurry_at(self, ready, now):
-        return min(ready.values()) + GATHER_S / 2 if ready and self.plan.brief else math.inf
+        may_cut = ready and self.plan.brief and not self.plan.barrier
+        return min(ready.values()) + GATHER_S / 2 if may_cut else math.inf
 
     def _awaited(self):
         """As in a real fit, only the last steps wait for a late block, and not for one that is away."""
