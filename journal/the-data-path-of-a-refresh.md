@@ -76,7 +76,7 @@ Loading for weekends took 3.2 and 3.0 s without, and 2.5 and 2.4 with. For one f
 | 4, under `perf` | 14.25 | 2.00 | 1.00 | 2.29 | 0.34 |
 | 5, with the new week in the page cache | 13.41 | 1.84 | 0.98 | 2.37 | 0.64 |
 
-On all three machines, with old code and new, the first openings after the load took up to twice as long, in processor time too. We suspect memory that the host had yet to give to the machine, but did not measure it.
+On all three machines, with old code and new, the first openings after the load took about twice as long, in processor time too. We suspect memory that the host had yet to give to the machine, but did not measure it.
 
 This is the third refresh, by `benchmarks/time_table.py`. [Its columns](where-the-time-goes.md) are seconds since the submission.
 
@@ -114,7 +114,7 @@ Now only the sweep after an erasure or a deletion makes nodes forget, and the ke
 
 | Phase | Takes, s | Its limit (computed) | The rest |
 |---|---|---|---|
-| Read and shuffle | 1.95 | 1.5: the columns have 3.0 GB, and 32 readers got 2.0 GB/s from that disk | From the page cache it still took 1.84, so the processors bind as well. Both must gain before either shows. |
+| Read and shuffle | 1.95 | 1.5: the columns have 2.9 GB, and 32 readers got 2.0 GB/s from that disk | From the page cache it still took 1.84, so the processors bind as well. Both must gain before either shows. |
 | Write | 0.95 | 0.35, which is our C | Python 0.2; copies, checksums and the system 0.2; waiting 0.2 |
 | Open | 2.3 | 0.8: our C 0.65, and reading and fresh pages | Python 0.31, waking threads 0.15, the week's syncs 0.05, the labels' offers and saving about 0.3, and waiting 0.55 |
 | Build | 0.33 | 0.1 | Two thirds is waiting for the labels' owners. |
