@@ -58,9 +58,9 @@ of one among 512, and each owner 16 times the rows. One run took 75 s: 22 to loa
 
 ## What stands in the way
 
-- **40 million × 3 million × 168 with 3.1 billion rows on one machine was refused** after 70 to 90 s of loading, since 32 replicas needed 185 GB. A block there touches most routes.
-  Nodes now share a block when the replicas would take over 40% of the memory, which should give 4 blocks in 64 GB. That has not run at this size. One core builds each block,
-  at about 110 ns a row, so by extrapolation that alone takes 85 s. Building many blocks and joining them to train is the way on.
+- **40 million × 3 million × 168 with 3.1 billion rows on one machine was at first refused** after 70 to 90 s of loading, since 32 replicas needed 185 GB. A block there touches most routes.
+  Nodes now share a block when the replicas would take over 40% of the memory. One run at aa9438fa with `--memory 64GB` then had 8 blocks and 2.88 billion nonzeros, and took 282 s in 38 GB, where
+  the aim was 180. That is 31 s to shuffle, 102 to build, 10 to search, 105 for 5 exchanges and 26 to save. Only one core builds each block, so building many and joining them to train is the way on. Training was not profiled.
 - If any value exceeds 255, the score leaves the kernel, and takes 100 ns a nonzero on one core.
 - The other losses hold every row. Squares would need a rest of `rank` rows, and their steps move rows that a block does not touch. Their nodes share a block only for lack of memory, and then use one core.
 - Masks, `tied`, `assign`, a fixed mode's owners and the client's numbering of components still take whole modes. Every node has all labels while it loads.
