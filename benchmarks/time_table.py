@@ -25,7 +25,7 @@ STAGES = {
     "Write the week": ["Rewrite"],
     "Open the window": ["OpenWindow", "OpenCells"],
     "Labels and blocks": ["Build"],
-    "Save the labels": ["SaveDictionaries"],
+    "Save labels and sums": ["SaveDictionaries", "SaveSums"],
     "Search or warm check": ["RunTrial", "Continue"],
     "Pass": ["train"],
     "Save and score": ["SaveShards", "ScoreBlock"],

@@ -65,3 +65,61 @@ This run cost 133 core-hours, with its rehearsal.
 ## The second question
 
 Since then the refresh has lost its second epoch and most serial rounds, the slowest passes are cut, the export runs beside the save, questions send sparse cells, and a failure before the first step no longer cuts the grid anew. Only the simulator and loopback have seen these. What does each gain at full size, in turns with `fe49e0b7` on the same machines? What do eight failures cost there? And is the export bound by the client's link, as a bare transfer would show?
+
+## The second table, at `060b946d`
+
+These are other machines than the first table's, and all have AVX-512. Both clusters ran on them at once, each with three ledger hosts of its own, so each had 496 nodes. The jobs took turns. The idle cluster's leader and heartbeats still took some processor time from the busy one.
+
+| Seconds of every run | `fe49e0b7` | `060b946d` | Target |
+|---|---|---|---|
+| The refresh | 40.2, 38.6, 35.7 | **25.5, 22.3, 24.6** | 11, and 3 more through a client |
+| Of which the export | 13.6, 15.7, 14.4 | 8.1, 7.3, 6.6 | |
+| Adding eight weeks | 54.8 | 34.7 | |
+| A cold fit of the dataset | 33.7 | 23.0 | 13 + 3 |
+| The same with eight failures | Not run | 37.1 | 8 more |
+| A cold fit of the files | Not run | 40.3 | 23 + 3 |
+| A question without riders; eight at once | Not run | 23.1; 24 to 39 | 6; 10 |
+
+So the refresh takes 0.64 of the start's time, and 2.7 to 3.0 times the limit of 8.4 s. The two commits' totals were equal, and their fits within 0.02%. This is the quickest refresh. Labels and sums are now agreed while blocks still open, so those rows include that wait.
+
+| Stage | Nodes | From | Half | 90% | Last | Computing | Kernel | Tunnel, etcd | Disk | Stolen | For data | For others | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read and shuffle | 217 | 1.3 | 3.4 | 4.1 | 5.0 | 28% | 11% | 22% | 0% | 11% | 10% | 18% | computed 0.6, lost the core 0.9; passes ×2.3 |
+| Write the week | 492 | 5.3 | 5.5 | 5.7 | 6.3 | 30% | 12% | 26% | 0% | 8% | 4% | 20% | computed 0.2, lost the core 0.4; passes ×1.5 |
+| Open the window | 492 | 6.6 | 7.1 | 7.5 | 8.4 | 38% | 19% | 12% | 0% | 4% | 2% | 25% | computed 0.8, lost the core 0.3; passes ×1.6 |
+| Save labels and sums | 492 | 7.0 | 7.3 | 8.0 | 8.9 | 22% | 8% | 12% | 0% | 4% | 4% | 49% | computed 0.6, lost the core 0.4, waited 0.4; passes ×1.3 |
+| Labels and blocks | 492 | 7.0 | 8.7 | 8.8 | 9.0 | 16% | 5% | 10% | 0% | 3% | 64% | 1% | computed 0.2, lost the core 0.2; passes ×1.1 |
+| Search or warm check | 32 | 9.3 | 9.7 | 9.8 | 9.9 | 29% | 8% | 13% | 0% | 3% | 27% | 20% | computed 0.2, lost the core 0.1; passes ×1.3 |
+| Pass 1 | 492 | 10.2 | 10.5 | 10.6 | 11.0 | 48% | 4% | 13% | 0% | 3% | 3% | 29% | computed 0.3, lost the core 0.2; passes ×1.7 |
+| Pass 2 | 492 | 11.3 | 11.6 | 11.7 | 11.9 | 46% | 5% | 13% | 0% | 3% | 4% | 28% | began late 0.1, computed 0.2, lost the core 0.1; passes ×2.1 |
+| Pass 3 | 492 | 12.2 | 12.4 | 12.4 | 12.6 | 45% | 5% | 13% | 0% | 2% | 7% | 27% | computed 0.1; passes ×1.8 |
+| Save and score | 492 | 12.7 | 13.0 | 13.0 | 13.3 | 20% | 9% | 26% | 0% | 6% | 13% | 25% | computed 0.1, lost the core 0.1; passes ×2.1 |
+| Export | 492 | 13.5 | 15.9 | 19.5 | 19.9 | 4% | 1% | 6% | 0% | 2% | 2% | 85% | began late 4.0, computed 0.1; passes ×1.4 |
+
+The command began 1.0 s before the submission, and ended at 21.3. A worker computed for 2.6 s, spent 0.8 in the kernel and 2.2 in its tunnel and the other cluster, and was idle for 16.6.
+
+| Seconds | First table | Second | What changed |
+|---|---|---|---|
+| The export | 8.5 | 7.8 | Little. Its rendering begins sooner, but the link is the same. |
+| The long tails | 7.1 | 3.7 | [Sums go up a tree](fewer-rounds.md), and [the slowest passes are cut](the-slowest-machines.md). |
+| Nothing but the command or the leader | 8.1 | 4.4 | [One epoch and one listing](fewer-rounds.md) |
+| Stages, up to their 90% | 9.8 | 6.4 | Each node opens its own range, and labels are agreed meanwhile. |
+
+The machines differ between the columns, so a part of each gain may be theirs: a pass takes 0.19 s here, and took 0.28.
+
+## What stands in the way
+
+| Obstacle | The measurement that shows it | What would remove it |
+|---|---|---|
+| **The client's link: 7.8 s** | The result has 1.8 GB. A bare TCP transfer of as much, from 50 machines at once, ran at 173 MB/s, which is slower than the export. | Shared storage, which these machines lack, so it is not measured. Otherwise fewer bytes a card. |
+| **The week is read by 217 machines: 3.7 s** | They compute for 28% of it, and their kernel and tunnel take 33%. The other 275 only relay. | More and smaller files, or opening the old weeks on the idle machines meanwhile |
+| **The slowest machines: 3.7 s** | In almost every stage, the last hundredth need 1.3 to 2.3 times as long for a pass. | Less work for machines that were slow last week |
+| **The leader: 4.4 s** | 1.0 s pass before the submission, and 1.3 until the first read. Each later round costs it 0.1 to 0.4 s. | Coordinating in the tree |
+
+**Failures.** An owner was killed 7 s into a cold fit, a worker paused for 30 s, the leader's node killed, and five machines killed for good, all within 7 s. That cost 14.1 s, against 22 at `fe49e0b7` on other machines. They came in the search: 2.1 s went to the first two, 4.6 to the takeover, and 8.5 to the new leader's recovery, in which nobody trained. The total was exact and the fit 0.29416.
+
+**That result is not verified.** `verify` reached 32% in about 75 s, and began again. We had given it 110 s, which was a wrong guess from 26 s on 70 machines.
+
+**The question got slower,** from 13.4 s to 23.1. The leader's core was full for 10 s before the job began to count. Without that it would have taken 12.5 s, of which 5.5 are 38 steps on 20 machines.
+
+This run cost 178 core-hours, with its rehearsal.
