@@ -58,3 +58,20 @@ The constants were chosen from the first of these, and the floor for other losse
 
 ## The crowd through it
 
+`python -m benchmarks.many_clients FOLDER load --clients N [--gateways G [--stripped]]`, with the nodes, the ledger, the gateways and the clients all on four cores of a host whose load was 40 to 70. So rates vary by half from run to run, and only those that alternated can be compared. Every answer was right. For stripped results that means the job, the nonzeros and the total, since the loss needs the riders.
+
+| Clients | Through | Jobs a minute | Median, s | Slowest 1%, s | Core ms a job: gateways; clients |
+|---|---|---|---|---|---|
+| 50, alternately | The keys | 126, 124, 120 | 19 to 21 | 26 to 29 | none; 150 to 160 |
+| | One gateway, stripped | 132, 114, 138 | 19 to 21 | 24 to 34 | 157 to 181; 25 to 29 |
+| 200, one after the other | The keys | 171 | 46 | 63 | none; 147 |
+| | One gateway, stripped | 130 | 63 | 77 | 213; 31 |
+| 200, one of two gateways killed | Whole results | 79 | 87 | 117 | |
+| 200, the leader killed | Two gateways, whole results | 58 | 76 | 109 | |
+
+- In the pair of 200 the nodes also took 36% longer for each job, so the host's load explains some or all of that gap.
+- The killed gateway cost no error or stall, and no pause over 3.5 s. That run was before the next item.
+- Sending a waiting client only a status that has changed took the gateway from 311 and 345 ms a job to 213, at 200 clients. Those runs did not alternate.
+- The killed leader cost no error, but a pause of 11.6 s, where the target is 5. It was not run with the keys beside it. A first try was cut off by a limit of 170 s on the command, which needs 180.
+
+What stands in the way: a gateway is one Python process. At 160 to 210 ms a job it would serve some 300 jobs a minute (extrapolated), so a busier cluster needs more gateways. Its profile at 200 clients is flat: about 40% on the loop that talks to the cluster, 15% on HTTP, 13% in the waiting threads and 10% in `strip`.
