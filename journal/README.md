@@ -10,6 +10,11 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [a-search-at-half-the-cost](a-search-at-half-the-cost.md) | Smaller budgets, and wide tensors on their busiest rows | Stands |
+| [touched-rows](touched-rows.md) | Blocks that hold and exchange only the rows that they touch | Stands |
+| [local-steps-on-wide-tensors](local-steps-on-wide-tensors.md) | Whether local steps pay where exchanges are dear | Stands |
+| [the-second-half-of-a-refresh](the-second-half-of-a-refresh.md) | The passes of a warm fit, and the export beside the save | Stands |
+| [the-slowest-machines](the-slowest-machines.md) | Cutting late passes short | Stands |
 | [the-kernel-and-the-export](the-kernel-and-the-export.md) | bfloat16 tables, a narrowed last refit, and last week's private rows | Stands |
 | [a-search-that-comes-to-rest](a-search-that-comes-to-rest.md) | Ending a search early | Taken out again; it cost up to 1.4% of the fit |
 | [unknown-cells](unknown-cells.md) | Weights, filling in for outages, and fitting only the given cells | Stands |
@@ -71,6 +76,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [the-data-path-of-a-refresh](the-data-path-of-a-refresh.md) | The add and the opening, beside their limits | Stands |
 | [opening-a-window](opening-a-window.md) | Opening stored events in half the time, and what numbered cards would add | Stands; its aim is missed |
 | [the-bulk-of-an-add](the-bulk-of-an-add.md) | An add unpacks only the rows that may meet another | Stands |
 | [a-flat-load](a-flat-load.md) | A load's reading and shuffle have a flat profile | Stands; its aim is missed |
@@ -122,6 +128,11 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [fewer-rounds](fewer-rounds.md) | A refresh's serial rounds on 500 machines | Stands |
+| [failures-before-the-first-step](failures-before-the-first-step.md) | Recovery during the load and the search | Stands |
+| [questions-side-by-side](questions-side-by-side.md) | Sparse cells, and shares by cells | Stands |
+| [a-crowd-that-never-collapses](a-crowd-that-never-collapses.md) | Hundreds of clients and a slow ledger | Stands |
+| [the-gateway](the-gateway.md) | Tokens, roles and the thin client | Stands |
 | [the-leader-serves-the-clients](the-leader-serves-the-clients.md) | Submissions in batches, pushed changes, and records that go away | Stands |
 | [nodes-that-pay](nodes-that-pay.md) | A fit gets the nodes that make it faster, and a tiny one defers its writes | Stands |
 | [judging-at-the-commit](judging-at-the-commit.md) | Copies are judged at the commit | Stands |
@@ -210,6 +221,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [a-first-reading-of-the-manual](a-first-reading-of-the-manual.md) | What a model that was new to the project misread | Stands |
 | [second-readings](second-readings.md) | Changed tests, read by a second model; two wrong ends of late blocks | Stands |
 | [checking-the-datasets-fixes](checking-the-datasets-fixes.md) | Checking the fixes since `e85b66e` | Stands |
 | [rereading-the-loosened-tests](rereading-the-loosened-tests.md) | Tests that were loosened before `e85b66e`, and what was restored | Stands |
@@ -224,6 +236,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [earlier-figures](earlier-figures.md) | Measurements that later commits have not repeated | Stands |
 | [where-the-time-goes](where-the-time-goes.md) | The refresh at full size, stage by stage, beside its limit | Stands |
 | [lookups-and-pairs](lookups-and-pairs.md) | Columns that follow from others, in files and datasets | Stands |
 | [the-refresh-on-separate-machines](the-refresh-on-separate-machines.md) | 70 machines, where quicker kernels gained almost nothing | Stands; its aims are missed |

@@ -1,6 +1,6 @@
 # What the fixes since b34adea cost in time
 
-Each table has three runs of either commit, in turn, on a VM with 32 vCPUs that ran nothing else. Times are of whole commands, in seconds. [The manual](../docs/performance.md#against-the-release-at-b34adea) has the last comparison.
+Each table has three runs of either commit, in turn, on a VM with 32 vCPUs that ran nothing else. Times are of whole commands, in seconds. [The manual](earlier-figures.md#against-the-release-at-b34adea) has the last comparison.
 
 ## The weekly fit, of 3 billion nonzeros
 

@@ -2,7 +2,7 @@
 
 ALTO's CP-APR was twice as fast as we were on such tensors, in a seventh of the memory. The inputs below are `wide-two`
 (100,000 × 60,000 × 24) and `wide-three` (120,000 × 90,000 × 60,000) of `benchmarks/tensors.py`, with 3 million nonzeros, at rank 24.
-The whole commands are in [docs/performance.md](../docs/performance.md#against-other-programs). The figures here come from a busy
+The whole commands are in [the earlier figures](earlier-figures.md#against-other-programs). The figures here come from a busy
 machine, so they are CPU times or alternating runs.
 
 ## The cause

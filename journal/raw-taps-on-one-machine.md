@@ -1,6 +1,6 @@
 # Raw taps on one machine
 
-The new loader was meant to fit 3 billion raw taps in a third of the time of `6a687fa`. It took half at `a6819e6`, and takes 0.41 at `535f26b`. [The manual](../docs/performance.md#raw-taps-and-tidy-counts) has the commands.
+The new loader was meant to fit 3 billion raw taps in a third of the time of `6a687fa`. It took half at `a6819e6`, and takes 0.41 at `535f26b`. [The manual](earlier-figures.md#raw-taps-and-tidy-counts) has the commands.
 
 ## At `535f26b`
 

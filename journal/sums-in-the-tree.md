@@ -12,7 +12,7 @@
 | The reports | 1.9 | The benchmark's were empty. Real ones are about 700 bytes each, and then they are most of it. |
 
 The benchmark now has reports, rules and a quorum like the real ones, and the weekly fit's grid and samples. That doubles its first row, to 2.1 MB, since at 32 blocks a gauge has
-more groups. So its figures cannot be compared with the older ones, and the ratio gains from it: with empty reports the first row is 0.9 MB. [The figures](../docs/performance.md#control-traffic) are of the new one.
+more groups. So its figures cannot be compared with the older ones, and the ratio gains from it: with empty reports the first row is 0.9 MB. [The figures](earlier-figures.md#control-traffic) are of the new one.
 
 ## The options
 

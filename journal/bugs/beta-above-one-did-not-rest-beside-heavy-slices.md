@@ -9,7 +9,7 @@ Cases: losses-2b
 
 **Fix.** Under such a beta, a slice with at least one nonzero in eight cells lists them all (`_all_cells` in `solvers/multiplicative.py`). That needs no rule for what a giant is. The case's tensor converges at 0.985 after 16 exchanges.
 
-Case losses-2c has another cause, and no fault. All its cells are listed, and its fit rises steadily, to 0.5507 after 120 exchanges of half a second. `stopped` at its limit of 40 s is the right word. Multiplicative steps are slow under `beta:2`, which [the performance page](../../docs/performance.md#other-losses) says.
+Case losses-2c has another cause, and no fault. All its cells are listed, and its fit rises steadily, to 0.5507 after 120 exchanges of half a second. `stopped` at its limit of 40 s is the right word. Multiplicative steps are slow under `beta:2`, which [the performance page](../earlier-figures.md#other-losses) says.
 
 **Cost.** Such a slice visits up to eight cells for each nonzero, where it drew about one. It was not timed.
 
