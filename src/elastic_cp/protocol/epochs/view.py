@@ -536,6 +536,11 @@ class View:
         self.state, self.obstacle = state, None
         self.changed.notify()
 
+    def begin_loading(self) -> None:
+        """Before a wait for all nodes, since a queued job records no failure. A stall is not yet over."""
+        if self.state == "queued":
+            self.go_on("loading")
+
     async def going_through(self, items: Sized, work: Callable[[], T]) -> T:
         """Does work that grows with the `items`: for many on a thread, since the loop renews the lease."""
         return await self.cluster.host.threads.quick(work) if len(items) > FEW_ITEMS else work()

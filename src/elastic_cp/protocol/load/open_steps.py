@@ -68,6 +68,7 @@ async def prepared(
     places = stored_format.pack(({block: node.address for block, node in placed.items()}, view.mesh, []))
     how = view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0
     prepare = Prepare(*how, squeeze=False, opens_ranges=True, shunned=stragglers.slowest(view))
+    view.begin_loading()
     _, (asked, files) = await both(
         view.each(view.members, lambda _: prepare),
         both(hand_out(view, due, question), _files_by_block(view, inputs, lacking)),

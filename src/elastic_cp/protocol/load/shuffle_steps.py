@@ -180,6 +180,8 @@ async def _complete(
     )
     # A node that passes the plan down the tree could get rows first, and then take seconds over it.
     is_first = view.cluster.members.slow or (prepare.squeeze and len(view.members) > tree.WIDEST)
+    if is_first:
+        view.begin_loading()
     kept = await view.each(view.members if is_first else have_chunks(view), lambda _: prepare)
     resending = Resending(view, kept, work, of_keys=form.is_of_keys)
     borrowing = Borrowing(view, is_allowed=not prepare.compares)
