@@ -597,9 +597,22 @@ class Membership:
         self._set_aside(self.nodes[worst.id], for_cut=True)
 
     def _judge_again(self, worst: Member, cut_from: dict[Member, int]) -> None:
-        """Too many were set aside, so all are in use again. Their cuts now show who was wrongly blamed."""
+        """Too many were set aside, so all are in use again. Their cuts now show who was wrongly blamed.
+
+        A node may still meet only one of its cuts at a time, so those that were lately mended break a tie.
+        """
+        mended = defaultdict(set)
+        for each in self.nodes.values():
+            for machine, time in each.mended_cuts.items():
+                if self.clock - time < FLAKY_WINDOW_S:
+                    mended[machine].add(each.member.machine)
+                    mended[each.member.machine].add(machine)
+
+        def blame(member: Member) -> tuple[int, int]:
+            return cut_from.get(member, 0), len(mended[member.machine])
+
         others = [member for member in self.usable() if member.machine != worst.machine]
-        better = [member for member in others if cut_from.get(member, 0) < cut_from[worst]]
+        better = [member for member in others if blame(member) < blame(worst)]
         for member in filter(self.is_aside, better):
             self.nodes[member.id].aside_until = self.nodes[member.id].aside_for_s = 0.0
             self._change()
