@@ -9,6 +9,7 @@ from elastic_cp.protocol.access.machine_removal import forget
 from elastic_cp.protocol.core.dataset_states import Pending
 from elastic_cp.protocol.core.placement import copysets
 from elastic_cp.protocol.core.records import Roster
+from elastic_cp.protocol.jobs import upkeep
 from elastic_cp.protocol.jobs.drains import Drains
 from elastic_cp.protocol.nodes.heartbeats import Line
 from elastic_cp.protocol.nodes.membership import LEFT_FOR_GOOD_S, Membership
@@ -64,10 +65,14 @@ def test_a_result_outlives_all_its_holders():
     play(three_leave_a_result, World(0, 6))
 
 
-def test_leaving_before_the_copies_are_made_is_caught(plant):
+@pytest.mark.parametrize("seed", range(4))
+def test_leaving_before_the_copies_are_made_is_caught(plant, monkeypatch, seed):
+    """A notice that comes during a repair's turn waits for its end. A long turn would so hide the bug."""
+    monkeypatch.setattr(upkeep, "TURN_S", 0.1)
+    play(three_leave_a_result, World(seed, 6))
     plant(Drains, "_files_on")(lambda *_: None)
     with pytest.raises(AssertionError, match="files lost"):
-        play(three_leave_a_result, World(0, 6))
+        play(three_leave_a_result, World(seed, 6))
 
 
 @scenario(machines=5)
