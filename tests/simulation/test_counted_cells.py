@@ -160,3 +160,44 @@ def test_a_question_that_must_be_shuffled_after_all_gets_the_nodes_with_its_rows
         assert not any(event.kind == "failure" for event in record.events)
 
     play_among_many(story)
+
+
+def test_the_leader_calls_only_the_top_of_a_tree_to_find_a_questions_files():
+    """A call to each holder would open a connection to each."""
+
+    async def story(world, taps):
+        callees = set()
+
+        def note(flight):
+            if (
+                flight.kind == "ListFolders"
+                and flight.caller.place is world.leader
+                and flight.request.starts[0]
+            ):
+                callees.add(flight.callee)
+            return 0.0
+
+        listed = count(world, "request", ("ListFolders",))
+        world.wires.delays.append(note)
+        await finished(world, await taps.fit())
+        assert len(callees) <= 3 < 8 < len({place for _, place in listed})
+
+    play_among_many(story)
+
+
+@pytest.mark.parametrize("fault", ["lose_power", "pause"])
+def test_a_question_finds_its_files_past_a_node_that_fails_to_pass_the_listing_on(fault):
+    async def story(world, taps):
+        def is_at_an_outsider(seen):
+            used = {world.leader.machine, *world.records[job].machines}
+            return request("Forward")(seen) and len(used) > 1 and seen.place.machine not in used
+
+        job = await taps.fit()
+        place = (await world.when(is_at_an_outsider)).place
+        undo = getattr(place, fault)()
+        record = await finished(world, job, 60)
+        assert record.layout.grid.is_counted
+        assert not any("no live node has a copy" in event.text for event in record.events)
+        (undo or place.start)()
+
+    play_among_many(story)

@@ -476,7 +476,21 @@ class View:
         """For files without which the job cannot go on."""
         timeout_s = 2 * self.cluster.members.patience_s
         with self._naming_silent_disks(nodes):
+            if wide := self._down_to_outsiders(nodes):
+                found = await Inventory.for_files(wide, nodes, names, timeout_s, starts)
+                if not found.silent or all(found.of(n) and n not in found.unreadable for n in names):
+                    return found
             return await Inventory.for_files(self.down, nodes, names, timeout_s, starts)
+
+    def _down_to_outsiders(self, nodes: Sequence[Member]) -> Downward | None:
+        """A tree of these, if the view's own would leave the leader to connect to many.
+
+        An outsider that hangs ends no epoch, and hides its group's copies. A change must hear of them all.
+        """
+        if self.spec.change or sum(node.id not in self.by_id for node in nodes) <= tree.WIDEST:
+            return None
+        members = self.cluster.members
+        return Downward(self.cluster.forwarder, tree.grow(members.known(), {*nodes} & {*members.prompt()}))
 
     @contextlib.contextmanager
     def _naming_silent_disks(self, nodes: Sequence[Member]) -> Iterator[None]:
