@@ -1,6 +1,6 @@
 """What the coordination of the weekly job costs on hundreds of one-core machines, in the simulator.
 
-    python benchmarks/rounds.py FOLDER [--machines 500] [--steps files add window question refresh] [--until KIND]
+    python benchmarks/rounds.py FOLDER [--machines 500] [--steps add refresh question ...] [--until KIND]
 
 The production nodes fit real taps, but a hundredth of the usual rows. Each node's work takes as long in
 simulated time as it does on this computer, on one core of its own, and each message costs both ends some of

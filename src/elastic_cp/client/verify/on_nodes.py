@@ -103,7 +103,8 @@ async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_loc
         if schema.key:
             tell("comparing the keys", 0.0)
         superseded = await keys.settle(query, schema, summary.loss_name, by_arrow=True)
-    model, count = await asyncio.to_thread(_model, result, schema.modes), exchange.range_count(query)
+    model = await asyncio.to_thread(_model, result, schema.modes)
+    count = query.kept.setdefault("ranges", exchange.range_count(query))  # Also with fewer nodes.
     reading = Reading(schema, query.options, summary.loss_name, query.sources[0].holding)
 
     async def checked(

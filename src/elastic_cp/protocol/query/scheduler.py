@@ -2,6 +2,7 @@
 
 Rules:
 - A query is no job. It needs no ledger record and no disk, and a failure begins it again.
+- A new try may keep what earlier ones found, but only in the same version of a dataset.
 - It pins no version of a dataset. One record names all its files, so a change can only make it begin again.
 - Nodes are borrowed by the rules for jobs.
 """
@@ -10,10 +11,10 @@ import asyncio
 import itertools
 import secrets
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Never, TypeVar
+from typing import Any, Never, TypeVar
 
 from msgspec.structs import replace
 
@@ -32,6 +33,7 @@ from elastic_cp.protocol.load.messages import ReadOrder
 from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.protocol.query.shares import Share
 from elastic_cp.protocol.windows.parts import LocatedTiles
+from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.input.batch_reader import merge_schemas
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.source import InputOptions, Schema
@@ -59,6 +61,8 @@ class Query:
     lent: Sequence[Member] = ()
     used: set[str] = field(default_factory=set)
     """The addresses whose loss ends this try."""
+    kept: dict[Hashable, Any] = field(default_factory=dict)
+    """For the work's own use. Tries share it if they read the same version of a dataset."""
 
     @property
     def rows(self) -> int:
@@ -128,6 +132,7 @@ async def run_query(
     control: Control, patterns: Sequence[str], options: InputOptions, work: Callable[[Query], Awaitable[T]]
 ) -> T:
     name, asked_at, faulty = f"query-{secrets.token_hex(3)}", control.wall_clock(), set[str]()
+    kept = defaultdict[Hashable, dict[Hashable, Any]](dict)
 
     async def until_one_is_lost(query: Query, used: set[str], borrow: Borrow | None = None) -> Never:
         while {node.address for node in await control.alive() if node in query.alive} >= used:
@@ -142,6 +147,8 @@ async def run_query(
         if dataset := named_by(tuple(patterns)):
             query.window = window = await find_window(control, dataset, options)
             query.sources, query.options = window.inputs.sources, window.options
+            files = (file for own in tile_files(query.sources) for file in own.named())
+            query.kept = kept[window.record.version, *(file.stored.checksum for file in files)]
             query.alive = await control.alive()  # It may have waited for some.
         else:
             listing = input_discovery.whole_input(control, patterns, nodes, faulty)

@@ -106,12 +106,13 @@ class Check:
     async def run(
         self, on_done: Callable[[float], None], null: Callable[[int], NullModel] | None = None
     ) -> list[Checked]:
-        """For each range. Raises UnknownLabel."""
-        query, count, found = self.query, len(self.long.firsts), dict[int, Checked]()
+        """For each range. Those that an earlier try finished are not read again. Raises UnknownLabel."""
+        query, count = self.query, len(self.long.firsts)
+        found: dict[int, Checked] = query.kept.setdefault((null is None, *self.long.firsts), {})
         room, holding = asyncio.Semaphore(SENT_AT_ONCE), self.reading.holding
 
         async def check(address: str, numbers: Sequence[int], wanted: Round | None) -> None:
-            for number in numbers:
+            for number in (own for own in numbers if own not in found):
                 hashes = self._hashes(number)
                 tiles = () if wanted else tuple(map(query.located, self._sources(hashes)))
                 ends, rows = (
