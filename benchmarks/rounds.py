@@ -1,6 +1,6 @@
 """What the coordination of the weekly job costs on hundreds of one-core machines, in the simulator.
 
-    python benchmarks/rounds.py FOLDER [--machines 500] [--steps add refresh question ...] [--until KIND]
+    python benchmarks/rounds.py FOLDER [--machines 500] [--steps files add window refresh] [--until KIND]
 
 The production nodes fit real taps, but a hundredth of the usual rows. Each node's work takes as long in
 simulated time as it does on this computer, on one core of its own, and each message costs both ends some of
@@ -234,9 +234,6 @@ def job_of(step, folder, number):
         settings=Settings(rank=1, loss="gaussian"),
         change=Change(dataset="taps", no_key=True),
     )
-    if step == "question":
-        window = {"modes": MODES[1:], "since": FIRST_DAY + timedelta(7 * (number - 1))}
-        options, fit = InputOptions.for_new_job(window), Settings(rank=8)
     if step != "refresh":
         read = weeks[:WEEKS] if step == "files" else ("dataset:taps",)
         return (add if step == "add" else Spec(inputs=read, options=options, settings=fit),)
@@ -320,8 +317,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("--machines", type=int, default=500)
-    steps = ("files", "add", "window", "refresh", "question")
-    parser.add_argument("--steps", nargs="+", choices=steps, default=["add", "refresh"])
+    parser.add_argument(
+        "--steps", nargs="+", choices=("files", "add", "window", "refresh"), default=["add", "refresh"]
+    )
     parser.add_argument("--until", metavar="KIND", help="end each job after such a round, such as Serve")
     parser.add_argument("--profile", nargs="+", default=(), help="`leader`, or nodes such as m7.0")
     parser.add_argument("--log", action="store_true")

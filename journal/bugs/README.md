@@ -11,6 +11,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
 | [A paused node once never came back](a-paused-node-never-came-back.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
+| [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
 
@@ -441,6 +442,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [A restart with fewer nodes hid every copy of some files](fewer-nodes-hid-every-copy.md) | operator-8, storage-14 |
 | [After the ledger went back, nothing could remove the files of the jobs that it had lost](files-of-jobs-that-the-ledger-lost-stayed-for-good.md) | restore-12 |
 | [A period or a filter switched off the check for repeats](filters-hid-repeats.md) | loader-1, loader-2 |
+| [A question's leader connected to every holder of its files](a-question-connected-to-every-holder.md) |  |
 | [Finding the homes of a dataset's files silenced the leader of a large cluster](finding-homes-silenced-the-leader.md) |  |
 | [A ledger of five hosts did not start with all five up](five-hosts-never-started.md) | upkeep-5 |
 | [`forget` of a machine that held input let later jobs fit the rest](forget-dropped-input-unnoticed.md) |  |
