@@ -24,6 +24,8 @@ def test_the_estimate_covers_the_observed_shares(cards, stations):
     problem = Problem(
         settings=Settings(rank=RANK), shape=SHAPE, grid=grid.counts, slice_mode=0, totals=totals
     )
-    plain, masked = (memory_budget._memory(own, grid, problem) for own in (block, replace(block, mask=mask)))
+    plain, masked = (
+        memory_budget._memory(own, {}, grid, problem) for own in (block, replace(block, mask=mask))
+    )
     factors = [np.ones((size, RANK), np.float32) for size in SHAPE]
     assert peak_bytes(lambda: observed_shares(mask, factors, [0, 1, 2])) < masked.fitting - plain.fitting
