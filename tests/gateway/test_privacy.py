@@ -8,7 +8,7 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from hypothesis import given
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 import elastic_cp
@@ -297,6 +297,8 @@ def test_an_analysts_own_mistakes_are_explained(site):
     assert "no row has the fare" in refusal(where="fare=pas")
 
 
+@settings(derandomize=True)
+@example("Mill' Lane\"")
 @given(st.text(min_size=4).filter(lambda label: any(map(str.isalnum, label))))
 def test_a_quoted_label_is_masked(label):
     assert masked(f"no row has the card {label!r}; it is in /srv/{len(label)}") == (
