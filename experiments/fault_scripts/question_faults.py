@@ -23,7 +23,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from elastic_cp import Cluster
+from elastic_cp import Cluster, ElasticError, verify
 from tests.cli.running import COMMAND
 from tests.faults import recorded_node
 from tests.faults.testbed import WITH_SPARES, Testbed
@@ -38,6 +38,7 @@ runpy.run_path({recorded_node.__file__!r}, run_name="__main__")
 MODES = [["station", "time:hour"], ["station", "fare", "time:hour"], ["card", "station", "time:hour"]]
 PERIODS = [(3, 23), (10, 16), (10, 23)]
 POINTS = ["CountCells", "SumCells", "OpenCells", "OpenWindow", "GetParts", "Build", "GetSums", "Serve"]
+POINTS += ["Forward", "ListFolders", "CheckRange"]
 FAULTS = ["trap kill"] * 3 + [
     "trap pause",
     "trap pause",
@@ -79,6 +80,16 @@ def main(folder, seed, seconds, machines, nodes):
     taps = taps.append_column("hour", pc.hour(taps["time"])).append_column("day", pc.day(taps["time"]))
     erased, confirmed, damaged = draw.sample(sorted(set(taps["card"].to_pylist())), 200), [1], set()
 
+    def check_again(out, version):
+        """The nodes must agree, unless an erasure has come between."""
+        try:
+            complaints = verify(out, "dataset:taps", cluster=cluster).disagreements
+        except ElasticError as error:
+            complaints = [error]
+        if cluster.dataset("taps").show().version == version:
+            flaws.extend(f"verify: {own}" for own in complaints)
+            counts["verified on the nodes"] += 1
+
     def analyst(number):
         own = random.Random(seed * 100 + number)
         for turn in itertools.takewhile(lambda _: not over.is_set(), itertools.count()):
@@ -97,6 +108,8 @@ def main(folder, seed, seconds, machines, nodes):
                 flaws.extend(f"{job.id} {modes}: {flaw}" for flaw in found)
                 counts[f"answers {'with' if 'card' in modes else 'without'} riders"] += 1
                 counts["answers after a recovery"] += job.status().epoch > 1
+                if "card" in modes and turn % 2:
+                    check_again(out, version)
                 shutil.rmtree(out)
             except Exception as error:
                 flaws.append(f"{modes}: {error!r}")
