@@ -8,7 +8,7 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 import elastic_cp
@@ -298,6 +298,8 @@ def test_an_analysts_own_mistakes_are_explained(site):
 
 
 @given(st.text(min_size=4).filter(lambda label: any(map(str.isalnum, label))))
+@example("""O' Neil "Ann" Lee""")
+@example("it's \\")
 def test_a_quoted_label_is_masked(label):
     assert masked(f"no row has the card {label!r}; it is in /srv/{len(label)}") == (
         "no row has the card ...; it is in ..."

@@ -28,8 +28,10 @@ LEAST_RIDERS = 5 * HANDFUL
 _REFUSED = "its input was refused; its submitter and the operators can see why"
 _HARMLESS = r"\d{4}-\d\d-\d\d|\d{8}-\d{6}-[0-9a-f]{6}|\d{1,3}(?:,\d{3})*(?:\.\d+)?|c\d{1,3}|15min"
 """A date, a job, a figure, a component, and a part of a time."""
+_QUOTED = r"""(?<!\w)'(?:\\.|[^\\])*?'(?!\w)|(?<!\w)'.*?'(?!\w)|".*?\""""
+"""An escaped quote ends a label only if no other does."""
 _SUSPECT = re.compile(
-    rf"""(?<![\w-])(?P<harmless>{_HARMLESS})(?![\w-])|(?<!\w)'.*?'(?!\w)|".*?"|[^\s'"]*/\S*|[\w-]*\d[\w-]*""",
+    rf"""(?<![\w-])(?P<harmless>{_HARMLESS})(?![\w-])|{_QUOTED}|[^\s'"]*/\S*|[\w-]*\d[\w-]*""",
     re.DOTALL,
 )
 
