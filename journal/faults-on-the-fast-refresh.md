@@ -9,7 +9,7 @@ the record against each promise. It had four to six cores of a 32-core host whos
 **A lost row of the mesh failed the job.** From 64 nodes on, the leader and the ledger's hosts are outside the mesh, but may have a block.
 Such a node borrows a place by a hash of its address. If every node of that row was gone, `routes._by_row` had no relay to choose, and raised
 `ZeroDivisionError`. The third such error fails the job, which breaks P5. It takes no more than a machine with a row's worth of nodes. On 6
-machines of 6 nodes, with a spare for every 4, 4 of the 7 refreshes that lost a machine failed: all that lost it after the search had begun
+machines of 6 nodes, with a spare for every 4, 4 of the 8 refreshes that lost a machine failed: all that lost it after the search had begun
 to end. `Mesh.place` now lends a place in a row that has nodes. The test is in `test_mesh.py`, and failed before. After the fix, 11 of 11
 such refreshes ended right.
 
