@@ -120,6 +120,9 @@ class Leader:
         """The tree carries one request for all."""
         return await self.call(nodes[0], request(nodes[0]))
 
+    def begin_loading(self):
+        pass
+
     def go_on(self, _):
         pass
 
