@@ -35,7 +35,7 @@ fit's dated column, and not the dataset's. That is mended in `733eee56`, and the
 | No private label reaches an analyst or a viewer, and a role's refusals change nothing | `gateway_labels.py`, with cards as words and as integers | About 200 commands each, of which 42 are forbidden | The birthdays |
 
 The slowest stall showed after 3.5 s. The runs were spread from `a545d004` to `1ed3efcd`. The last commit met one run each of the questions, the gateway's
-faults and the outside checker, and 120 seeds. The last 17 refreshes ran at `f2832d68`.
+faults and the outside checker, and 420 seeds, of which 300 ended after the table was made. The last 17 refreshes ran at `f2832d68`.
 
 The outside checker reported 13 refused adds as a breach of P5. All are the [documented questions](../docs/datasets.md#corrections) about corrections that
 are taken back, which it does not know how to answer. So its datasets stopped growing, and the run proves less than its length suggests. A run
