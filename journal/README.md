@@ -221,6 +221,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [faults-on-the-fast-refresh](faults-on-the-fast-refresh.md) | A model-run check of previews, touched rows, questions and the gateway | Stands |
 | [a-first-reading-of-the-manual](a-first-reading-of-the-manual.md) | What a model that was new to the project misread | Stands |
 | [second-readings](second-readings.md) | Changed tests, read by a second model; two wrong ends of late blocks | Stands |
 | [checking-the-datasets-fixes](checking-the-datasets-fixes.md) | Checking the fixes since `e85b66e` | Stands |

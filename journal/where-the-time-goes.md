@@ -120,6 +120,6 @@ The machines differ between the columns, so a part of each gain may be theirs: a
 
 **That result is not verified.** `verify` reached 32% in about 75 s, and began again. We had given it 110 s, which was a wrong guess from 26 s on 70 machines.
 
-**The question got slower,** from 13.4 s to 23.1. The leader's core was full for 10 s before the job began to count. Without that it would have taken 12.5 s, of which 5.5 are 38 steps on 20 machines.
+**The question got slower,** from 13.4 s to 23.1. The leader's core was full for 10 s before the job began to count, [probably in connecting to every holder](bugs/a-question-connected-to-every-holder.md). Without that it would have taken 12.5 s, of which 5.5 are 38 steps on 20 machines.
 
 This run cost 178 core-hours, with its rehearsal.

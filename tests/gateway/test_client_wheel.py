@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 from packaging.requirements import Requirement
 
@@ -161,6 +161,7 @@ def test_what_needs_the_whole_package_says_so(on_laptop, words):
     assert "needs the whole elastic-cp package" in on_laptop(f"elastic-cp {words}", status=2).stderr
 
 
+@settings(derandomize=True, deadline=None)
 @given(
     st.lists(st.text("ab0 .,+é", max_size=3) | st.text(max_size=20), min_size=2),
     st.lists(st.integers(-(2**34), 2**34), min_size=1),

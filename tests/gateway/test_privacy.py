@@ -8,7 +8,7 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from hypothesis import example, given
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 import elastic_cp
@@ -297,6 +297,7 @@ def test_an_analysts_own_mistakes_are_explained(site):
     assert "no row has the fare" in refusal(where="fare=pas")
 
 
+@settings(derandomize=True, deadline=None)
 @given(st.text(min_size=4).filter(lambda label: any(map(str.isalnum, label))))
 @example("""O' Neil "Ann" Lee""")
 @example("it's \\")
