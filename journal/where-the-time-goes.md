@@ -123,3 +123,19 @@ The machines differ between the columns, so a part of each gain may be theirs: a
 **The question got slower,** from 13.4 s to 23.1. The leader's core was full for 10 s before the job began to count, [probably in connecting to every holder](bugs/a-question-connected-to-every-holder.md). Without that it would have taken 12.5 s, of which 5.5 are 38 steps on 20 machines.
 
 This run cost 178 core-hours, with its rehearsal.
+
+## One machine
+
+[The data path's entry](the-data-path-of-a-refresh.md) has this table for 32 nodes on one machine, and each phase's limit. There the nodes compute for about four fifths of the time, so they need less to do. These are the seconds of every refresh of 2.2 billion taps, in turns, on 32 vCPUs of an EPYC without AVX-512. A first run of `fe49e0b7` met a busy host, and is left out.
+
+| | Whole | Read and shuffle | Write | Open | Build | Warm check | Train | Save | Export |
+|---|---|---|---|---|---|---|---|---|---|
+| `fe49e0b7`, four | 17.8 to 20.1 | 2.1 to 2.6 | 2.3 to 3.6 | 3.1 to 3.2 | 0.7 | 1.1 to 1.2 | 5.1 to 5.3 | 0.6 to 0.7 | 1.0 to 1.3 |
+| `2fe77598` | 15.1 | 2.1 | 1.0 | 2.3 | **1.9** | 0.5 | 4.1 | **2.1** | 0.2 |
+| | 13.6 | 2.1 | 0.9 | **3.5** | 0.3 | 0.5 | 3.7 | **1.8** | 0.0 |
+| | 14.7 | 2.2 | 1.0 | 2.2 | 0.4 | 0.8 | 4.0 | **3.1** | 0.0 |
+| | 12.1 | 2.1 | 0.9 | 2.1 | 0.3 | 0.5 | 4.1 | 0.8 | 0.1 |
+| | 13.8 | 2.1 | 1.0 | 2.4 | **1.1** | 0.6 | 4.1 | 0.8 | 0.3 |
+| | 16.4 | 2.1 | 1.0 | 2.2 | **2.2** | 0.6 | 4.0 | **3.5** | 0.0 |
+
+The export now lies within the save. But five of the six lose 1.5 to 4.3 s in the bold phases, which `fe49e0b7` does not. Both the build and the save wait for synced files while other files are being written: the week's copies in the first, and the result in the second. So we suspect the one disk's queue, but have not measured it. That is the next thing to mend. Beyond it stand two whole passes of 2.7 s, and 2.8 s for the data path's own loops, which together are already 0.3 of the start's time.
