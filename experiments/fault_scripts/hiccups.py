@@ -19,7 +19,7 @@ def _hiccup(bed, has_ended):
     if has_ended.wait(random.uniform(0.5, LATEST_S)):
         return
     machine = random.choice(bed.machines)
-    if any(process.status() == "stopped" for process in machine.processes()):
+    if not machine.process or any(process.status() == "stopped" for process in machine.processes()):
         return
     ids = [member.id for member in machine.members()]
     print("HICCUP", ids, bed.recorder.now())

@@ -321,6 +321,7 @@ class RecordedNode(Node):
         self._unread = set()
         self._opened = set()
         self._saved_with_momentum = set()
+        self._versions = {}
         self._shardings, self._ranges = {}, {}
         self._plans = defaultdict(Plan)
         """By job, the latest that this node has handed out as a coordinator."""
@@ -333,14 +334,29 @@ class RecordedNode(Node):
         )
         Link.exchange = _noting_reports(tap, Link.exchange)
         Versions.wants_pin = self._saving_on_cue(Versions.wants_pin)
+        Versions.run = self._noting_versions(Versions.run)
         super().__init__(host, *arguments)
+
+    def _noting_versions(self, run):
+        async def noted(versions):
+            self._versions[versions._view.epoch] = versions
+            try:
+                await run(versions)
+            finally:
+                del self._versions[versions._view.epoch]
+
+        return noted
+
+    def _is_first_save_due(self, versions):
+        if not versions or "no-saves" in self._tap.switches or "brake" not in self._tap.switches:
+            return False
+        return not (versions._pin or versions._view.writer.record.latest) and math.isfinite(versions._gap_s)
 
     def _saving_on_cue(self, wants_pin):
         def wanted(versions):
             if "no-saves" in self._tap.switches:
                 return False
-            is_first = not (versions._pin or versions._view.writer.record.latest)
-            if is_first and "brake" in self._tap.switches and math.isfinite(versions._gap_s):
+            if self._is_first_save_due(versions):
                 return True  # A fit may be too short to save any version but its last.
             if "momentum" not in self._tap.switches:
                 return wants_pin(versions)
@@ -400,7 +416,9 @@ class RecordedNode(Node):
             await self._wait_while("momentum")
         if plan.final:
             await self._wait_while("final-refit")
-        if plan.final or max(request.exchanges.values()) > BRAKE_AFTER:
+        is_far = max(request.exchanges.values()) > BRAKE_AFTER
+        # A failure may have ended the first save, and another needs a step.
+        if plan.final or (is_far and not self._is_first_save_due(self._versions.get(request.epoch))):
             await self._wait_while("brake")
 
     async def _wait_while(self, switch):
