@@ -1,5 +1,6 @@
 """`verify` of a dataset, whose ranges the nodes read where they lie."""
 
+import numpy as np
 import pytest
 
 from elastic_cp import ElasticError, inspect, verify
@@ -29,7 +30,12 @@ def test_a_dataset_is_verified_by_ranges_as_its_files_are_as_a_whole(
     done = [done for name, done in steps if name == "recomputing"]
     assert len(done) >= 3 and done == sorted(done) and (done[0], done[-1]) == (0, 1)
     with monkeypatch.context() as patch:  # As if the nodes could not see the result.
-        patch.setattr(Factor, "place_of", lambda *_: ("/nowhere", 0))
+        patch.setattr(on_nodes._ByGroups, "_paths", lambda *_: [("/nowhere", 0)])
+        with monkeypatch.context() as inner:  # Then it is sent as it is stored, and they decode it.
+            inner.delattr(Factor, "group")
+            assert verify(result, dataset, cluster=cluster) == own
+        excerpt = Factor.excerpt
+        patch.setattr(Factor, "excerpt", lambda *group: (*excerpt(*group)[:2], np.zeros(9, np.uint8)))
         assert verify(result, dataset, cluster=cluster) == own
     assert (own.agrees, own.nnz) == (True, whole.nnz)
     assert (own.loss, own.null_loss, own.fit) == pytest.approx(

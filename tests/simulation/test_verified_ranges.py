@@ -1,14 +1,18 @@
 """The query of `verify` counts every cell once, whichever of its steps a fault strikes."""
 
+import asyncio
 from collections import Counter
+from functools import partial
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from elastic_cp.errors import ElasticError
 from elastic_cp.model.problem import EPSILON
 from elastic_cp.protocol.core.ports import Unreachable
-from elastic_cp.protocol.query import scheduler
+from elastic_cp.protocol.core.tasks import beside
+from elastic_cp.protocol.query import scheduler, verification
 from elastic_cp.protocol.query.scheduler import run_query
 from elastic_cp.protocol.query.verification import Check, Reading
 from elastic_cp.tensor.labelling.labels import Labels
@@ -26,10 +30,10 @@ def ones(labels):
 
 class Ranges:
     def __init__(self, whole):
-        self._labels, self.firsts = whole.labels, [0, *np.sort(whole.labels.hashes())[2::3].tolist()]
+        self._labels, self.firsts = whole.labels, [0, *np.sort(whole.labels.hashes())[2::2].tolist()]
 
-    def groups(self, _):
-        return None
+    def forms(self, number):
+        return [partial(self.rows, number)]
 
     async def rows(self, number):
         own = np.flatnonzero(range_of(self._labels, np.array(self.firsts, np.uint64)) == number)
@@ -57,7 +61,8 @@ async def check_every_cell(world, taps, long_mode, on_done):
 
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize(
-    ("long_mode", "step"), [(0, "CheckRange"), (1, "ScatterRows"), (1, "GetRows"), (1, "CheckRange")]
+    ("long_mode", "step"),
+    [(0, "CheckRange"), (1, "ScatterRows"), (1, "GetRows"), (1, "CheckRange"), (0, "PutOrder")],
 )
 def test_a_check_outlives_a_fault(long_mode, step, fault):
     """The riders' ranges are read where they lie, and the stations' go through the exchange."""
@@ -91,3 +96,64 @@ def test_a_new_try_keeps_the_finished_ranges_of_the_same_version(long_mode, is_c
         assert shares[0] < 1 and (shares != sorted(set(shares))) == is_changed
 
     with_a_dataset(story, 3)
+
+
+def test_nodes_sum_side_by_side_however_few_ranges_the_client_holds(monkeypatch):
+    async def story(world, taps):
+        await check_every_cell(world, taps, 0, lambda _: None)
+        assert max(at_once) == len(world.places)
+
+    async def slowly(*arguments, check_range=verification.check_range):
+        at_once.append(at_once[-1] + 1)
+        await asyncio.sleep(1)
+        at_once.append(at_once[-1] - 1)
+        return await check_range(*arguments)
+
+    at_once = [0]
+    monkeypatch.setattr(verification, "SENT_AT_ONCE", 1)
+    monkeypatch.setattr(verification, "check_range", slowly)
+    with_a_dataset(story, 3)
+
+
+@pytest.mark.parametrize("long_mode", [0, 1])
+def test_failures_end_a_check_only_once_it_makes_no_progress(long_mode, monkeypatch):
+    async def story(world, taps):
+        def on_done(share):
+            shares.append(share)
+            raise Unreachable("a node was lost")
+
+        shares = []
+        await check_every_cell(world, taps, long_mode, on_done)
+        assert len(shares) >= scheduler.TRIES
+        monkeypatch.setattr(Ranges, "forms", lambda *_: on_done(0))
+        shares.clear()
+        with pytest.raises(ElasticError, match="could not read the input: a node was lost"):
+            await check_every_cell(world, taps, long_mode, on_done)
+
+    monkeypatch.setattr(scheduler, "TRIES", 2)
+    with_a_dataset(story, 3)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_check_outlives_nodes_that_fail_one_after_another(seed):
+    async def story(world, taps):
+        def fail(seen):
+            if draw.random() < 0.5:
+                undo.append(seen.place.pause())
+            else:
+                seen.place.lose_power()
+                undo.append(seen.place.start)
+
+        async def strike():
+            for _ in range(scheduler.TRIES - 1):
+                await world.when(request(draw.choice(["PutOrder", "CheckRange"])), fail)
+                await asyncio.sleep(draw.uniform(1, 15))
+                undo.pop()()
+
+        draw, undo = world.random("faults"), []
+        with beside(strike()):
+            await check_every_cell(world, taps, seed % 2, lambda _: None)
+        for step in undo:
+            step()
+
+    with_a_dataset(story, seed)

@@ -93,6 +93,22 @@ class Factor:
         """Its file, and its number there."""
         return str(self._groups[group].path), self._groups[group].number
 
+    def first_rows(self) -> list[int]:
+        """Of each row group, and after them the number of rows."""
+        return [*(group.first_row for group in self._groups), self._size]
+
+    def excerpt(self, number: int) -> tuple[Array, int, Array]:
+        """A row group's footer, where it begins in its file, and its bytes."""
+        group, footer = self._groups[number], pa.BufferOutputStream()
+        described = group.footer.row_group(group.number)
+        chunks = list(map(described.column, range(described.num_columns)))
+        starts = [own.dictionary_page_offset or own.data_page_offset for own in chunks]
+        end = max(start + own.total_compressed_size for start, own in zip(starts, chunks, strict=True))
+        group.footer.write_metadata_file(footer)
+        with self._file_of(group) as source:
+            data = source.read_at(min(end, source.size()) - min(starts), min(starts))
+        return np.frombuffer(footer.getvalue(), np.uint8), min(starts), np.frombuffer(data, np.uint8)
+
     def group(self, number: int) -> tuple[pa.Array, Array]:
         labels, parts = zip(*self._parts_of(self._groups[number], use_threads=False), strict=True)
         tiles = (tile for rows in parts for tile in np.array_split(rows, rows.size // _TILE_NUMBERS + 1))
@@ -123,7 +139,7 @@ class Factor:
 
     def groups_of(self, rows: Array) -> set[int]:
         """The row groups that hold these rows."""
-        first_rows = [group.first_row for group in self._groups]
+        first_rows = self.first_rows()[:-1]
         return set(np.flatnonzero(np.bincount(np.searchsorted(first_rows, rows, "right") - 1)).tolist())
 
     def fill(self, matrix: Array, groups: Iterable[int] | None = None, places: Array | None = None) -> None:
@@ -176,13 +192,18 @@ class Factor:
         self, group: _Group, columns: list[str], use_threads: bool = False
     ) -> Iterator[pa.RecordBatch]:
         batch_rows = PART_NUMBERS // len(self._components)
+        with self._file_of(group) as source:
+            file = pq.ParquetFile(source, metadata=group.footer)
+            yield from file.iter_batches(batch_rows, [group.number], columns, use_threads=use_threads)
+
+    @contextlib.contextmanager
+    def _file_of(self, group: _Group) -> Iterator[pa.NativeFile]:
         with self._opened(group.path) as source:
             if _identity(source) != group.file:
                 self.check_unchanged()  # The same version may have been exported again.
                 if not pq.read_metadata(source).equals(group.footer):
                     raise Replaced.at(group.path)
-            file = pq.ParquetFile(source, metadata=group.footer)
-            yield from file.iter_batches(batch_rows, [group.number], columns, use_threads=use_threads)
+            yield source
 
     @contextlib.contextmanager
     def _opened(self, path: Path) -> Iterator[pa.NativeFile]:

@@ -26,27 +26,36 @@ from elastic_cp.model.scoring.baseline import null_needs_only_margins
 from elastic_cp.model.scoring.recompute import Recomputation
 from elastic_cp.protocol.query import exchange, keys
 from elastic_cp.protocol.query.scheduler import Query
-from elastic_cp.protocol.query.verification import Check, Checked, LongFactor, Reading
+from elastic_cp.protocol.query.verification import Check, Checked, Form, LongFactor, Reading
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.verify.entries import UnknownLabel, comparable
-from elastic_cp.tensor.verify.ranges import Model, NullModel, RangeSums, Rows
+from elastic_cp.tensor.verify.ranges import Excerpt, Groups, Model, NullModel, RangeSums, Rows
 
 
 class _ByGroups:
-    """Ranges that are runs of the factor's row groups."""
+    """Ranges that are runs of the factor's row groups, with about as many rows each."""
 
     def __init__(self, factor: Factor, mode: Mode, firsts: list[int], count: int, *, is_shared: bool) -> None:
         """`firsts` has each group's first hash. The files may be seen by the nodes if it `is_shared`."""
         self._factor, self._mode, self._is_shared = factor, mode, is_shared
-        self._ends = [at * len(firsts) // count for at in range(count + 1)]
+        starts = np.array(factor.first_rows())
+        even = np.arange(count + 1) * starts[-1] / count
+        nearest = np.searchsorted((starts[:-1] + starts[1:]) / 2, even)
+        self._ends = np.unique(nearest).tolist()
         self.firsts = [0, *(firsts[at] for at in self._ends[1:-1])]
 
-    def groups(self, number: int) -> list[tuple[str, int]] | None:
-        return list(map(self._factor.place_of, self._run(number))) if self._is_shared else None
+    def forms(self, number: int) -> list[Form]:
+        """Decoding it here comes last, and names a damaged file."""
+        makers: list[Callable[[int], Rows | Groups]] = [self._paths, self._excerpts, self._read]
+        return [partial(asyncio.to_thread, own, number) for own in makers[not self._is_shared :]]
 
-    async def rows(self, number: int) -> Rows:
-        return await asyncio.to_thread(self._read, number)
+    def _paths(self, number: int) -> Groups:
+        return list(map(self._factor.place_of, self._run(number)))
+
+    def _excerpts(self, number: int) -> Groups:
+        factor = self._factor
+        return [(Excerpt(*factor.excerpt(at)), factor.place_of(at)[1]) for at in self._run(number)]
 
     def _read(self, number: int) -> Rows:
         labels, rows = zip(*map(self._factor.group, self._run(number)), strict=True)
@@ -66,12 +75,9 @@ class _ByHashes:
         self.places = np.split(order, hashes[order].searchsorted(np.array(self.firsts[1:], np.uint64)))
         self.firsts[0] = 0
 
-    def groups(self, _: int) -> None:
-        return None
-
-    async def rows(self, number: int) -> Rows:
+    def forms(self, number: int) -> list[Form]:
         own = self.places[number]
-        return await asyncio.to_thread(lambda: Rows(self._labels.take(own), self._matrix[own], own))
+        return [partial(asyncio.to_thread, lambda: Rows(self._labels.take(own), self._matrix[own], own))]
 
 
 async def recompute_on_nodes(
@@ -115,7 +121,9 @@ async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_loc
         result.check_unchanged()
         return found
 
-    if groups := await asyncio.to_thread(_by_groups, result, model, count, is_shared=is_local):
+    if "groups" not in query.kept:
+        query.kept["groups"] = await asyncio.to_thread(_by_groups, result, model, count, is_shared=is_local)
+    if groups := query.kept["groups"]:
         sums = [own.sums for own in await checked("recomputing", groups) if own.sums]
         whole = _added(_of_summed_rows(result, model, sums), sums, at, np.arange(len(sums))[:, None])
         return await asyncio.to_thread(
@@ -169,7 +177,7 @@ def _by_groups(result: ResultFolder, model: Model, count: int, *, is_shared: boo
     ends = factor.map_labels(ends_of)
     if any(last >= first for (_, last), (first, _) in itertools.pairwise(ends)):
         return None
-    return _ByGroups(factor, mode, [first for first, _ in ends], min(count, len(ends)), is_shared=is_shared)
+    return _ByGroups(factor, mode, [first for first, _ in ends], count, is_shared=is_shared)
 
 
 def _of_summed_rows(result: ResultFolder, model: Model, sums: Sequence[RangeSums]) -> Recomputation:

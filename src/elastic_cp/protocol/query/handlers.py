@@ -25,5 +25,6 @@ def query_handlers(
         margins.SumBy: partial(margins.sum_by, node),
         census.TakeCensus: partial(census.take_census, node),
         verification.ScatterRows: partial(verification.scatter_rows, node),
+        verification.PutOrder: partial(verification.put_order, node),
         verification.CheckRange: partial(verification.check_range, node),
     }

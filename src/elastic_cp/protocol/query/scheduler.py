@@ -2,7 +2,8 @@
 
 Rules:
 - A query is no job. It needs no ledger record and no disk, and a failure begins it again.
-- A new try may keep what earlier ones found, but only in the same version of a dataset.
+- A new try may keep what earlier ones found, but only of the same files or the same version of a dataset.
+- It ends after `TRIES` failures, but a try that leaves more kept than any before it begins that count anew.
 - It pins no version of a dataset. One record names all its files, so a change can only make it begin again.
 - Nodes are borrowed by the rules for jobs.
 """
@@ -41,6 +42,7 @@ from elastic_cp.tensor.source import InputOptions, Schema
 T = TypeVar("T")
 
 TRIES, PAUSE_S, ASK_AGAIN_S = 4, 3.0, 0.25
+_PIECES = "pieces"
 
 
 @dataclass
@@ -62,9 +64,13 @@ class Query:
     used: set[str] = field(default_factory=set)
     """The addresses whose loss ends this try."""
     kept: dict[Hashable, Any] = field(default_factory=dict)
-    """For the work's own use. Tries share it if they read the same version of a dataset."""
+    """For the work's own use. Tries share it if they read the same input."""
 
-    @property
+    def note_progress(self) -> None:
+        """Says that one more piece of the work has been kept."""
+        self.kept[_PIECES] = self.kept.get(_PIECES, 0) + 1
+
+    @cached_property
     def rows(self) -> int:
         return sum(source.file.rows for source in self.sources)
 
@@ -72,10 +78,17 @@ class Query:
         self.used.add(address)
         return await self.control.network.call(address, request)
 
+    @cached_property
+    def _places(self) -> dict[str, int]:
+        return {node.id: at for at, node in enumerate(self.alive)}
+
     def able(self, source: Source) -> list[Member]:
         """The nodes that can read it by themselves."""
-        able = [node for node in self.alive if not source.machines or node.machine in source.machines]
-        able = [node for node in able if not source.upload or node.id in source.upload.stored.holders]
+        able = self.alive
+        if source.upload:
+            places = {self._places[own] for own in source.upload.stored.holders if own in self._places}
+            able = [able[at] for at in sorted(places)]
+        able = [node for node in able if not source.machines or node.machine in source.machines]
         if source.upload and not able:
             raise Unreachable("a node was lost")
         return [node for node in able if node.machine not in self.faulty] or able
@@ -155,6 +168,7 @@ async def run_query(
             everyone = {node.address for node in query.alive}
             sources, query.manifests = await first(listing, until_one_is_lost(query, everyone))
             query.sources = sorted(sources, key=lambda source: source.file.path)
+            query.kept = kept[tuple(source.file for source in query.sources)]
         borrow = Borrow(name, asked_at, query.sources)
         try:
             while (loan := await control.ask_leader(borrow)) and loan.workers is None:
@@ -166,7 +180,12 @@ async def run_query(
         finally:
             await control.ask_leader(replace(borrow, seconds=0))
 
-    for _ in range(TRIES):
+    def most_kept() -> int:
+        return max((own.get(_PIECES, 0) for own in kept.values()), default=0)
+
+    failures = 0
+    while failures < TRIES:
+        before = most_kept()
         try:
             return await attempt()
         except (Refused, Unreachable) as error:
@@ -175,5 +194,6 @@ async def run_query(
             if isinstance(error, Refused) and (machine := machine_at_fault(error)):
                 faulty.add(machine)
             failure = error
+        failures = 1 if most_kept() > before else failures + 1
         await asyncio.sleep(PAUSE_S)
     raise ElasticError(f"the nodes could not read the input: {failure}")

@@ -5,21 +5,24 @@ input goes through the exchange first.
 """
 
 import asyncio
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+import secrets
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from functools import cached_property
+from typing import Protocol, TypeAlias
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.core.ports import Request
+from elastic_cp.model.block import Array
+from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.query import exchange, keys
-from elastic_cp.protocol.query.held_rows import Columns, Round, Sorted
+from elastic_cp.protocol.query.held_rows import HELD_S, Columns, Round, Sorted
 from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.shares import QueryNode, Share
 from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
@@ -34,10 +37,12 @@ from elastic_cp.tensor.stored.columns import Holding
 from elastic_cp.tensor.stored.window import Question
 from elastic_cp.tensor.verify.entries import UnknownLabel
 from elastic_cp.tensor.verify.keys import without
-from elastic_cp.tensor.verify.ranges import Model, NullModel, RangeSummer, RangeSums, Rows, range_of
+from elastic_cp.tensor.verify.ranges import Groups, Model, NullModel, RangeSummer, RangeSums, Rows, range_of
 
 SENT_AT_ONCE = 8
-"""Ranges whose factor rows the client has in memory for their requests."""
+"""Ranges whose factor rows the client has in memory, until their nodes have them. All nodes sum at once."""
+
+Form: TypeAlias = Callable[[], Awaitable[Rows | Groups]]
 
 
 class Reading(msgspec.Struct, frozen=True):
@@ -68,10 +73,9 @@ class Checked(msgspec.Struct, frozen=True):
     unknown_label: str | None = None
 
 
-class CheckRange(Request[Checked], frozen=True):
+class Order(msgspec.Struct, frozen=True):
     model: Model
-    long: Rows | list[tuple[str, int]]
-    """Or the row groups that have them."""
+    long: Rows | Groups
     null: NullModel | None
     """If given, only its loss is wanted."""
     reading: Reading
@@ -84,14 +88,23 @@ class CheckRange(Request[Checked], frozen=True):
     """In the place of `tiles`."""
 
 
+class PutOrder(Request[None], frozen=True):
+    """The node holds it for the next request, so the client need not while the range is summed."""
+
+    name: str
+    order: Order
+
+
+class CheckRange(Request[Checked], frozen=True):
+    name: str
+
+
 class LongFactor(Protocol):
     firsts: list[int]
     """Each range's first hash."""
 
-    def groups(self, number: int) -> list[tuple[str, int]] | None:
-        """None unless the nodes may be able to read that range's files."""
-
-    async def rows(self, number: int) -> Rows: ...
+    def forms(self, number: int) -> Iterable[Form]:
+        """Each is sent if the node could not read the one before it. The last are the rows themselves."""
 
 
 @dataclass(frozen=True)
@@ -111,68 +124,80 @@ class Check:
         found: dict[int, Checked] = query.kept.setdefault((null is None, *self.long.firsts), {})
         room, holding = asyncio.Semaphore(SENT_AT_ONCE), self.reading.holding
 
-        async def check(address: str, numbers: Sequence[int], wanted: Round | None) -> None:
-            for number in (own for own in numbers if own not in found):
-                hashes = self._hashes(number)
+        async def put(address: str, number: int, form: Form, wanted: Round | None) -> str:
+            async with room:
+                name, hashes = secrets.token_hex(8), self._hashes(number)
                 tiles = () if wanted else tuple(map(query.located, self._sources(hashes)))
-                ends, rows = (
-                    (hashes[0], hashes[-1]),
-                    query.rows * (hashes.stop - hashes.start) // ALL_HASHES.stop,
-                )
-                rest = null and null(number), self.reading, number, ends, rows, tiles, wanted
-                groups = self.long.groups(number)
-                own = (
-                    await query.call(address, CheckRange(self.model, groups, *rest)) if groups else Checked()
-                )
-                if own == Checked():
-                    async with room:
-                        long = await self.long.rows(number)
-                        own = await query.call(address, CheckRange(self.model, long, *rest))
+                rows = query.rows * (hashes.stop - hashes.start) // ALL_HASHES.stop
+                where = number, (hashes[0], hashes[-1]), rows, tiles, wanted
+                order = Order(self.model, await form(), null and null(number), self.reading, *where)
+                await query.call(address, PutOrder(name, order))
+            return name
+
+        async def check(address: str, numbers: Sequence[int], wanted: Round | None) -> None:
+            for number in numbers:
+                for form in self.long.forms(number):
+                    own = await query.call(address, CheckRange(await put(address, number, form, wanted)))
+                    if own != Checked():
+                        break
                 if own.unknown_label:
                     raise UnknownLabel(own.unknown_label)
                 found[number] = own
+                query.note_progress()
                 on_done(len(found) / count)
+
+        def left(numbers: range) -> list[int]:
+            return [own for own in numbers if own not in found]
 
         long = self.model.modes[self.model.long_mode].source.lower()
         if holding and long == holding.schema.modes[holding.long_mode].source.lower():
-            await every(check(address, own, None) for address, own in self._by_holder().items())
+            by_holder = self._by_holder(left(range(count)))
+            await every(check(address, own, None) for address, own in by_holder.items())
             return [found[number] for number in range(count)]
         nodes, firsts = (
             [node.address for node in query.lent or query.alive],
             np.array(self.long.firsts, np.uint64),
         )
         for wanted in exchange.rounds(query, count):
+            if not (numbers := left(range(wanted.first, wanted.end))):
+                continue
             async with exchange.holding(query, wanted):
                 how = self.model.long_mode, firsts, wanted
                 await every(
                     query.call(own.address, ScatterRows(own, self.reading, *how)) for own in query.shares
                 )
-                numbers = range(wanted.first, wanted.end)
                 await every(check(own, numbers[at :: len(nodes)], wanted) for at, own in enumerate(nodes))
         return [found[number] for number in range(count)]
 
     def _hashes(self, number: int) -> range:
-        return range(*[*self.long.firsts, ALL_HASHES.stop][number : number + 2])
+        return range(*[*self.long.firsts[number : number + 2], ALL_HASHES.stop][:2])
+
+    @cached_property
+    def _file_ends(self) -> Array:
+        return np.array(
+            [(own.tiles.low, own.tiles.high) if own.tiles else (0, 0) for own in self.query.sources]
+        )
 
     def _sources(self, hashes: range) -> list[Source]:
-        low, high = prefixes_of(hashes)
-        return [
-            own for own in self.query.sources if own.tiles and own.tiles.low < high and low < own.tiles.high
-        ]
+        (low, high), (lows, highs) = prefixes_of(hashes), self._file_ends.T
+        return [self.query.sources[int(at)] for at in np.flatnonzero((lows < high) & (low < highs))]
 
-    def _by_holder(self) -> dict[str, list[int]]:
+    def _by_holder(self, numbers: Sequence[int]) -> dict[str, list[int]]:
         """Every node gets as many ranges, and those of which it has most."""
-        query, found = self.query, defaultdict[str, list[int]](list)
-        nodes = [node.address for node in query.lent or query.alive]
-        most = -(-len(self.long.firsts) // len(nodes))
-        for number in range(len(self.long.firsts)):
+        query = self.query
+        found = {node.address: list[int]() for node in query.lent or query.alive}
+        most, free = -(-len(numbers) // len(found)), dict.fromkeys(found)
+        for number in numbers:
             held, ends = Counter[str](), prefixes_of(hashes := self._hashes(number))
             for source in self._sources(hashes):
                 rows = round(rows_between(filter(None, [source.tiles]), *ends))
                 held.update({node.address: rows for node in query.able(source)})
             query.used.update(held)
-            free = (own for own in nodes if len(found[own]) < most)
-            found[max(free, key=lambda own: (held[own], -len(found[own])))].append(number)
+            holders = [own for own in held if own in free]
+            address = max(holders or free, key=lambda own: (held[own], -len(found[own])))
+            found[address].append(number)
+            if len(found[address]) == most:
+                del free[address]
         return found
 
 
@@ -207,11 +232,18 @@ async def scatter_rows(node: QueryNode, request: ScatterRows) -> None:
     node.held.put(request.wanted.name, found)
 
 
-async def check_range(node: QueryNode, request: CheckRange) -> Checked:
+async def put_order(node: QueryNode, request: PutOrder) -> None:
+    node.orders[request.name] = request.order
+    asyncio.get_running_loop().call_later(HELD_S, node.orders.pop, request.name, None)
+
+
+async def check_range(node: QueryNode, named: CheckRange) -> Checked:
+    if (request := node.orders.pop(named.name, None)) is None:
+        raise Refused("missing", "a node no longer has the factor rows that it was sent")
     model, compute, holding = request.model, node.host.threads.compute, request.reading.holding
 
-    def read(groups: list[tuple[str, int]]) -> Rows:
-        for path, _ in groups:
+    def read(groups: Groups) -> Rows:
+        for path in (own for own, _ in groups if isinstance(own, str)):
             access.check_allowed(path, node.host.data_folders)
         return Rows.read(groups, len(model.weights), model.modes[model.long_mode])
 

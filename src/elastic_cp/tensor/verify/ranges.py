@@ -1,9 +1,10 @@
 """The sums of one range of the long mode's labels, by their hashes. All rows of a cell are in one range."""
 
-from collections.abc import Sequence
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 
 from elastic_cp.model.block import Array
@@ -22,6 +23,24 @@ _TILE_ROWS = 1 << 12
 """Columns are turned into rows in tiles, which stay in the cache."""
 
 
+class Excerpt(msgspec.Struct, frozen=True, eq=False):
+    """One row group of a Parquet file, as it is stored."""
+
+    footer: np.ndarray
+    offset: int
+    data: np.ndarray
+
+    def opened(self) -> pq.ParquetFile:
+        whole = np.zeros(self.offset + len(self.data), np.uint8)  # Untouched pages take no memory.
+        whole[self.offset :] = self.data
+        footer = pq.read_metadata(pa.BufferReader(pa.py_buffer(self.footer)))
+        return pq.ParquetFile(pa.BufferReader(pa.py_buffer(whole)), metadata=footer)
+
+
+Groups: TypeAlias = list[tuple[str | Excerpt, int]]
+"""Row groups of a result's files, each with its number in its file. A text is the file's path."""
+
+
 class Rows(msgspec.Struct, frozen=True, eq=False):
     """Some or all of a factor."""
 
@@ -31,11 +50,10 @@ class Rows(msgspec.Struct, frozen=True, eq=False):
     """Of a range of the long mode: its rows in the whole factor. None if only their sum is needed."""
 
     @staticmethod
-    def read(groups: Sequence[tuple[str, int]], rank: int, mode: Mode) -> "Rows":
-        """From row groups of a result's files, each given by its path and number."""
+    def read(groups: Groups, rank: int, mode: Mode) -> "Rows":
         names, labels, tiles = [f"c{number}" for number in range(rank)], [], []
-        for path, number in groups:
-            with pq.ParquetFile(path) as file:
+        for source, number in groups:
+            with pq.ParquetFile(source) if isinstance(source, str) else source.opened() as file:
                 table = file.read_row_group(number, [LABEL, *names], use_threads=False)
             labels.append(Labels.from_arrow(comparable(table[LABEL].combine_chunks(), mode)))
             columns = [as_numpy(table[name].combine_chunks()) for name in names]
