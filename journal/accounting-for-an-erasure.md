@@ -15,3 +15,8 @@ The refusal is stored in the ledger. So it has the label's number in the list, w
 
 `protocol/core/traces.py` lists the other places. For a warm start, listing its job would have been less work than fetching the digests, but each result would have handed the rider on to the next.
 A change's record is cleared by the leader, and not by the change itself, which may fail, be cancelled, or need its options in a second epoch.
+
+## Cases that the manual leaves out
+
+- An erasure that needs more room than the nodes hold back takes effect at once, and shows as pending until the cluster has rewritten the files.
+- `erase` of a result is safe beside other commands. It also removes what an interrupted export left behind, or else fails and names what to delete. As with a dataset, it refuses if the result has a listed label in another spelling.

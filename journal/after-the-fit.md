@@ -79,3 +79,10 @@ With the default loss it passes all of scikit-learn 1.9's checks, but for that o
 
 By a model that did not write them. In `test_track.py` the weeks' cards now overlap, which is stricter, since they can no longer be left out as new labels.
 The estimator's quick checks at rank 1 are weaker, since one column has no order. That saves CI time, and the tests of the numbers and the full set keep rank 2, so it stands.
+
+## Cases that the manual leaves out
+
+- Where a result's rows are not counts, as under `beta`, `gamma`, `rayleigh` or a strong ridge, `assign` asks for the input. A rider's row does not depend on the other riders.
+- `expected` refuses a fit whose `--ridge` has shrunk its sums by over 5%. Under `poisson-log` and the Bernoulli losses, the tensor may have at most 8.6 billion cells. `--beside` takes up to 16.7 million cells, and is read with the result's list of outages, or with that of `--unknown`. `--out` is a local `.csv` or `.parquet` file.
+- In `score`: The patterns expect nothing on a `--closed` date.
+- `--fix` cannot be combined with `--grid`, `--partition ranges`, `--period`, `--batch`, or the methods `tied` and `average`.

@@ -99,3 +99,11 @@ Two machines of four nodes were filled by `6a687fa`, and started again with memo
 - Every node searches, with 250 MB, or 850 under least squares. Fewer searchers would let more nodes train.
 - With 48 MB of lanes, a tile's dictionary is 8 of its 13 bytes a row. Packed ids would nearly halve the spill.
 - A node whose disk takes no spills stalls the job, although other machines could take its block.
+
+## When there is no room, step by step
+
+Blocks go to the machines that have room for them, and a load is cut anew if that makes it fit. If the parts above fit nowhere, or the whole disks could not hold the rest, the job is refused with both figures.
+
+If a machine of a loaded job goes, the others spill their own blocks and build the lost ones one at a time. If none has memory to train one more, the job is cut into fewer blocks. It stalls if those do not fit either, or [cannot be made](bugs/a-loaded-job-is-not-cut-anew.md), as under `--grid`.
+
+If a disk fills, fails or hangs, other machines take its blocks. Unless they have ample room, the job stalls and names the folder, and its saved versions stay. A change of a dataset fails instead if the disk is full, so that a drop can make room. Every spilled page has a checksum, and a damaged block is rebuilt.

@@ -39,3 +39,7 @@ Seconds to load 25 million raw taps on 2 cores, in three rounds of all five:
 
 Only the last row's code changed between the columns. We had assumed that looking each distinct label up once always pays. For cards, finding the distinct ones took 171 ns a row, and the lookup 20.
 The checks for other spellings took 124 ns for zeros and 110 for case. They now strip only the labels that begin with a zero, and change ASCII's case with its own kernel (3 ns against 36).
+
+## Cases that the manual leaves out
+
+- In `--where`: A label that no row has is refused as a misspelling, and so is a row that has it in another spelling, such as `2,50` for `2.5`.

@@ -127,3 +127,14 @@ The rows of `generate` were measured before a busy card widened the intervals. T
 - A very busy card has over 200 rows a week and three times the mean card's count. One that is seen at most stations stands for many riders, and does not count.
 - Fewer than four earlier weeks cannot show how much weeks differ. A count is then taken to vary by another 2% with one earlier week, and by 1.2% with three.
 - A list that `strip` withheld counts as changed. A changed `--leave-out`, `--key` or `--drop-incomplete` is allowed while the total is within 5%.
+
+## Which periods the report compares
+
+| The fit | What is compared |
+|---|---|
+| A window of several weeks, as in the [weekly schedule](../docs/datasets.md#a-weekly-schedule) | Its newest week, with the weeks before it |
+| A week or less, after a warm start | That period, with up to seven earlier weeks. Each warm start passes their counts on to the next. |
+| A longer period that shares no date with its warm start, as a month does | The whole period, with the same weekdays of the earlier one |
+| A warm start in which no mode has dates, or only months | All of the new input with all of the earlier one, unless they are known to overlap or to differ in length |
+
+It compares components, public labels, weekdays and hours of the day, and says which dates are on each side. If it [cannot compare them](../docs/comparing.md#when-it-cannot-tell), it says why.

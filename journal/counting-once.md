@@ -71,3 +71,5 @@ Four expected failures now pass as they stood: exports sorted by card without a 
 - An id is a column that is not fitted, and that is unique in 95% of its file's distinct rows.
 - Row numbers, case, leading zeros, the spelling of a time or a truth, and a number's fraction do not count as differences.
 - A file beside its compressed self, such as `a.csv.gz` beside `a.csv`, is refused even then.
+- For `--order` by a column that is called `name` or `added`, write `NAME` or `ADDED`.
+- Two files with the same name in two formats count as copies. Files that differ only in a column that is constant in each, such as one log for each bus, need `--allow-overlap`.

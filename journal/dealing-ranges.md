@@ -109,3 +109,7 @@ It found that [a pause was taken for slowness](bugs/a-pause-was-taken-for-slowne
 - Naming a machine and moving cost 3 to 5 s whatever the job, so one of 7 s took 1.6 to 1.7 times as long.
 - A deal drops the anchor of estimated passes.
 - Jobs that spill, have `--grid`, split several modes or share a block among cores still move whole blocks.
+
+## Cases that the manual leaves out
+
+- Work normally moves in parts of a block. It moves only in whole blocks if a job spills to the disk, has `--grid`, splits several modes, or has under a million nonzeros a node.

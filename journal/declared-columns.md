@@ -35,3 +35,7 @@ The refusal of outages that cannot be placed on a nearly equal column is a guard
 ## A dataset's options after its first add
 
 - Later adds may still introduce `--timezone`, `--date-order`, `--time-format`, `--thousands`, `--missing`, or an option that only lets rows through. `--thousands` and `--missing` are refused if they would change a stored cell, and `--missing` must keep the markers for which rows were dropped. `--thousands` is not checked against what an earlier release stored. Otherwise a fit is refused if it asks to read the stored cells in another way. If its own `--unknown` is written in its `--date-order` or `--time-format`, that option applies to the list alone.
+
+## Cases that the manual leaves out
+
+- The number in `--week-starts` may be left out if the column has a 0 or a 7. Datasets and results remember the option, and the labels stay as they are written.

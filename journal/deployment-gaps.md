@@ -17,3 +17,7 @@ Model-run tests that followed the manual on `fe49e0b7` met these.
 **One machine.** Its nodes were all `up`, and the first add then waited for a second machine. `status` now says so first.
 
 **The image** had no working folder that its user could write, and no Delta or Iceberg. The pod lacked the seccomp profile of Kubernetes' `restricted` standard. These were mended by reading; no container engine was at hand.
+
+## Cases that the manual leaves out
+
+- A pod's new data volume may be another disk, or another folder beside the old one, as the `local-path` provisioner makes them.

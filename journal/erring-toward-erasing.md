@@ -21,3 +21,4 @@
 
 - An erased rider also leaves the dataset's `--where` and `--leave-out`. A later add may give the list with or without that rider. Results do not name the riders of a dataset's `--where`.
 - `--exact-labels` holds only for the labels of its own list, so to lift the guard of an earlier erasure, list its label again. A UUID is erased in any spelling, and an id from a Parquet column of integers also as `700,021.00` or `1234 5678 0001`.
+- A machine keeps a dataset's receipt also after `dataset delete`. After a restore, the cluster erases the receipts' labels again in a job of its own, and fits wait for that job even after `reopen`. Receipts of datasets that the backup lacks stay in `erasures` in the data directory, for the next restore.

@@ -625,3 +625,17 @@ To run them on separate machines, set the same `OPENBLAS_CORETYPE` on all:
 3. Inject faults by any means. Note each with `tests.faults.machine fault`, and each loss of the ledger's majority with `tests.faults.machine outage`.
 4. Three minutes after the last fault, run `tests.faults.machine audit` on each machine.
 5. Copy all records into `DIR/record`, and check them with `--check --clock-error 0.1 --stall-limit 5`.
+
+## The runs that the manual used to cite
+
+These single runs, at `2cc25bb` with `--stall-limit 5` on 32 shared vCPUs, broke no rule:
+
+| Options | Reads replayed | Losses recomputed | Slowest stall to show |
+|---|---|---|---|
+| `--nodes 256 --seconds 300 --gap 2 --seed 9256` | 1,317,282 | 130 | 3.5 s |
+| `--nodes 16 --seconds 200 --seed 7102` | 194,008 | 175 | 3.6 s |
+| `--nodes 8 --objects --seconds 240 --gap 2 --seed 9008` | 66,705 | 109 | 3.5 s |
+
+That commit had no datasets or zones. A run of 10 minutes at `ac45ecaa` with `--nodes 6 --machines 6 --zones 3 --datasets` checked 67 changes under 63 faults, and broke no rule.
+
+At `cf3089e3`, 20,000 fresh simulator seeds ran with all that production runs, half with datasets and half with zones. Two failed, both from [one bug](bugs/a-cancelled-add-kept-its-upload.md) that is now fixed.

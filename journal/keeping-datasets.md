@@ -86,3 +86,8 @@ A seed repeats its run, but not its digest, since a record's checksum depends on
 A model that did not write them read them, and found none weaker without need. The simulated disk syncs at a node's start because `FolderDisk` syncs every folder then.
 Jobs on plain files are checked against the same tensor as before. The checks that are skipped concern only changes, which have no versions, and fits of a dataset that store no blocks.
 Another model read them too, with the same verdict. The files that `rest.litter` now allows are only those that the record names, and its current version's copy.
+
+## Cases that the manual leaves out
+
+- If only a week's hashes of corrected rows are lost, fits go on and adds stall. Any `dataset unload` or erasure discards the lost hashes, and adds go on.
+- When the ledger has gone back, and a dataset's later changes had removed files, the dataset goes on from the later version whose files are all on the disks, up to 63 changes on. That also holds if nobody noticed that the ledger went back. If no version is complete, its changes stall until every machine is up or forgotten.

@@ -43,3 +43,7 @@ The shifted timing also exposed [an older bug](bugs/a-deposed-leader-overwrote-a
 ## What it costs
 
 A submission with a list, and an erasure, needs two running machines. A failed job's whole message needs one running holder. The source is not smaller: the files' handling and the migration are about 400 lines more than what they replaced.
+
+## Cases that the manual leaves out
+
+- Labels that an earlier release logged stay until etcd has replaced its five log files and reused its free pages, SQLite has reused its log, and each `node.log` has rotated twice.

@@ -52,3 +52,8 @@ went from 1.35 to 3.9 GB. With the larger samples counted, and two terms raised,
 The signed samples did shrink. At `56fd816`, on three nodes, the estimate was 1.69 of `few-trips-gaussian`'s peak. Counting the smaller sample in every term gave 0.99 there and 0.78 on `heavy-label-gaussian`,
 and no size of the temporary arrays mended both without putting `three-large-gaussian` over 1.5. So only the slices are counted from it: 1.23, 1.16 and 1.35, with 1.26 on `signed` and 1.5 on `visits-huber`.
 All five were in view when we chose. On 32 cores the estimate was too low, 0.86 and 0.91 on `few-trips-gaussian` and `three-large-gaussian`, because `inspect` counted nodes by rows and `fit` by bytes. With one rule it is 1.37 and 1.35.
+
+## Cases that the manual leaves out
+
+- Under `--time-limit`, each rank still gathers the search's samples and scores one trial. It then makes one pass with its progress estimate and one round of each of two refits, and takes at most 3 s for the predictive fit.
+- A job's `--name` has up to 100 characters. Without `--work-dir`, a local cluster's files lie beside the result, or in the temporary folder if the result is not on a local disk.

@@ -152,3 +152,7 @@ By a model that did not write them.
 | `test_a_leaked_task`, the stand-in host's `ping`, the count of idle tasks | No assertion is weaker |
 
 The datasets' own loop then added an idle task, and `test_a_repair_that_never_hurries` turns that loop off too. Those two have had no second reader.
+
+## Cases that the manual leaves out
+
+- Jobs leave a drained machine at their next save, provided that two other machines run. If its files have nowhere to go, add a machine or delete old jobs. A ledger host is safe to stop only while a majority serves without it. A drained machine is needed again if another holder of its files is lost or drained, or if a new job needs input that only it has.

@@ -21,3 +21,7 @@ SHA-256 is slower than our own hash, but every exporter has it. Rows of text are
 By a model that did not write this. One of three nodes was killed while it hashed a file, in four runs: the sound input was fitted and verified, and each of three wrong hashes was refused.
 Another tool's manifest whose paths start elsewhere was refused without the step that helps, so those messages now say to rename it.
 The two tests that replace expected failures in `test_odd_columns.py` are sound: each refuses the damaged file and passes the whole one.
+
+## Cases that the manual leaves out
+
+- A manifest above `INPUT` counts if it lists a file in that folder. Machines that each hold some files may share one manifest or have one each.

@@ -55,3 +55,7 @@ Two more samples in 143 forms found one: a spreadsheet's `#DIV/0!` or `#REF!` be
 - Dates that are stored as midnights of UTC are refused if the zone would put them on the day before.
 - Quoted cells may hold line breaks only with `--multiline`. If each line of such a cell is as wide as a row, it looks like two stray quotes, and needs `--trust-quotes`. If both quotes also stand alone, like ditto marks, it needs `--trust-lone-quotes`.
 - As later input, a tensor in memory is matched by position. A file that starts at another index than the fitted input is refused.
+- A file of an unknown kind, an unreadable folder and a broken link are refused, and never skipped.
+- As labels, floats above 2^53 and Parquet floats with fractions are refused.
+- In a mode's name, `/`, `\` and a leading `.` become `_`.
+- `--time-format` takes the directives `%Y %y %m %b %B %d %j %a %A %H %I %p %M %S %f %z %Z`. Dates that fit more than one order are refused until `--date-order` says which.

@@ -18,3 +18,7 @@ The days of an add are known only once its rows are read, so the guard runs befo
 **Dry runs** make the next version and do not commit it. An estimate from the record would have been quicker, but it cannot count an erasure's rows or foresee its refusals.
 
 **Tests.** `tests/cli/test_drop_guards.py`, and `tests/upgrade/test_mistyped_drop.py` for a dataset that `fe49e0b7` has shut. The simulator's checker complains of any drop that leaves no row.
+
+## Cases that the manual leaves out
+
+- A drop is refused if its date is after the dataset's last day. The weekly schedule never needs `--yes`, because the days that a refresh adds count among those that stay.

@@ -80,3 +80,7 @@ With six clients for 45 s, while machines and a ledger host were killed, emptied
 - A fit gets only the nodes that make it faster: about 17 for 3 million rows, 55 for 30 million, and one for every 2 million from 400 million on. Higher ranks and other losses get more, and `--grid` sets the number.
 - Toward a large job, a dataset's rows count a quarter, and a fit without its long mode goes by its cells instead.
 - A Poisson fit of one rank is **tiny** below 500,000 rows at rank 16, or 250,000 at rank 32. It runs on one node, and searches on up to four that are idle.
+
+## Cases that the manual leaves out
+
+- For its first 3 s a tiny fit shows as `loading`.

@@ -20,3 +20,7 @@ The first version avoided such a node for good, and judged the other disks by th
 Now a disk is avoided only until it is emptied, and only if each other has three times as much free as its blocks could spill.
 
 **Limits.** The moving is greedy, so it can miss a tight placing of unequal blocks. A job with `--grid` is never cut anew, nor is a loaded one. Shared rows are placed without regard to memory. A host can exceed its memory while it builds a block whose need was underestimated.
+
+## Cases that the manual leaves out
+
+- A Poisson version's size is known only once it is stored, so a job that is too large for the disks can be refused during the fit.

@@ -80,3 +80,4 @@ A name is no longer enough: [it shows only the labels that ten riders use](label
 
 - A filter on a column with a public name is shown if about a dozen riders use each of its labels. For a dataset's own filter, one add must have had that many. The period's own dates are shown if their column also gives a mode of hours, most are consecutive, and the fit found riders with more than one time in it.
 - A component is judged by the riders who made its pattern, even if they were erased since, or `--fix` has held it still. If their rows were never exported, it needs the spread of 36 equal riders.
+- `strip` leaves out a component if fewer than ten riders have over half of it, with at least 5% each, or if it is as concentrated as fewer than ten equal riders. A copy that lacks a component, or the mode of its dates, has no totals.

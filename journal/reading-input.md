@@ -83,3 +83,7 @@ The listing now turns to threads once it has waited five times as long as it has
 trouble in larger form, at 106 s and 284 s, and take 6 s each in runs.
 
 Not joined: Parquet, uploads, and partitions with fewer than 16 files. The 1.3 s that remain are Python's time a file.
+
+## Cases that the manual leaves out
+
+- `inspect` estimates sizes above 65,536 labels, to about 1%.

@@ -40,3 +40,7 @@ By a model that did not write the change, on moto behind a proxy that enforced t
 The HEAD [broke keys that reach only below the result's prefix](bugs/keys-limited-to-a-prefix-could-not-write.md).
 The earlier scripts for a late request and for a report beside an export waited for a PUT of `result.json` or `report.html`, which are now uploads. Copies that hold back the upload's completion instead pass, as does the script for an outage, unchanged.
 The test that replaced the expected failure is sound: it still lands every delete late, and now on four kinds of server. `buckets.py` is stricter, and `test_places.py` still reaches the listing.
+
+## Cases that the manual leaves out
+
+- A server that takes no connection in a command's first 30 s counts as a wrong setting. On a server that ignores `Range`, objects over 64 MiB are refused. On one that ignores `If-Match` for deletes, `--overwrite` is refused, so use a new prefix.

@@ -73,3 +73,7 @@ Opening 136 million rows of eight weeks on three cores, one or two runs each:
 - A fit without the long column, or with a grid that splits another, shuffles the rows from the tiles.
 - Two spellings of an id are sought at an add only among the latest 500 million rows, and only when a new kind of number appears. A fit looks at all of its own.
 - A drop or an erasure counts as a large job, and waits for one.
+
+## Cases that the manual leaves out
+
+- Fits are slow if another column outgrows the long column of the first add.

@@ -73,3 +73,7 @@ to make room. Keeping a quarter for files was too little in the test, with 48 no
 It is rendered on the server and reloads itself, so it shares the report's templates and escaping, and its content policy forbids
 scripts outright. A cookie would hide the token from the address bar, but browsers send a host's cookies to every port on it, which on
 a shared machine means to other users' servers. So the token stays in the address, with no referrer and no access log.
+
+## Cases that the manual leaves out
+
+- A fit's time left comes from the latest similar fit, or else from its own pace so far. The second kind has been off by up to four times under `poisson`, and by far more early in a fit with another loss.

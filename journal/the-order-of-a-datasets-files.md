@@ -123,3 +123,15 @@ Refusing the last two would refuse every next file or late row. For the last, th
 - An add asks for `--order` only while no add has said `--order`, and only if a new file and a stored one have different rows for a key. It comes if the stored file's name is in doubt: it was renamed so that it sorts the other way, it only repeats an earlier file, or it is gone from another folder. It also comes if an old name is used again, or if only a suffix decides, as between `a-corrected.csv` and `a.csv`. Answer with `--order added`, `--order name` or `--moved`.
 - A dropped row still supersedes its key. So with `--order name`, a file that sorts before files with dropped rows must be added together with those, or with `--allow-overlap` if they correct none of its rows. Deleted files of another feed, as `rail/` is beside `bus/` and `rail-DATE.csv` beside `bus-DATE.csv`, hold up no add of a folder or a glob that covers both.
 - After an erased rider was removed from an input file: with a key, the add that recognises it must also name the files that corrected it, if their rows were dropped or unloaded.
+
+## What an add asks, in full
+
+An add stops, and changes nothing, if it might undo a correction by accident. Its message names the file and the options that answer it, and the dataset remembers your answer. `--allow-overlap` instead lets the rows count in that one add.
+
+| The add has | Answer |
+|---|---|
+| An old version of a row that was corrected since. The dataset knows these by salted hashes. | `--no-reverts` if such rows are stale copies and the corrections stay. `--reverts` if your feed does take corrections back, so that the last row always counts. |
+| A row that may be such an old version, but the hashes are missing, as after an upgrade, a drop or an erasure | `--settled-before DATE` if the rows are new. Rows from that day on are then no longer checked for this, so give the first day that the feed may still correct, and no earlier one. If they are stale copies, add `--no-reverts`, and the stored rows before that day stay. |
+| A row that conflicts with a stored file whose name is in doubt, as after a rename. This is asked only if no add has given `--order`. | `--order name`, `--order added` or `--moved` |
+
+A correction still holds after its own day was dropped. So a late file may have to be added together with the files that corrected it, and the message says when. With `--order COLUMN`, a row does count if it first arrives after its correction was dropped.

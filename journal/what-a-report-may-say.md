@@ -41,3 +41,4 @@ The cost is that a report names its input only by its dates, number of files and
 - The report and `anomalies` treat a mode as a time if `--modes` made it from timestamps, or its labels are dates or English names of days. Integer columns count too if they are named like `hour`. Those like `hour_of_week` or `weekday` also need [`--week-starts`](../docs/input.md#numbered-days). Any other run of numbers is drawn as a curve if it is named for a time, or if the components vary smoothly along it.
 - A component's name, such as "Weekday mornings", always takes in its busiest hour.
 - A † marks each figure of which the model filled in half a percent or more.
+- The report warns of a predictive fit that may be below 0.02. With `--unknown`, it lists the ten largest outages, and hatches the hours that were not observed. It draws these as times: modes made from timestamps, dates, English names of days, and integer columns with a name like `hour`. Numbered days also need `--week-starts`.

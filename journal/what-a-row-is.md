@@ -26,3 +26,4 @@
 ## Cases that the manual leaves out
 
 - An add is refused if the rows of a new file that equal stored ones, in every stored column, are over 0.1% of that file, or of the stored file that has them. The files of one add are also held against each other [as in a fit](../docs/repeats.md#without-a-key).
+- The check against overlapping exports holds the rows that a new file shares with the dataset against 0.1% of that file, and of the stored file that has them. `--allow-overlap` lets them in for one add. `--equal-rows-are-usual` lasts until `--equal-rows-are-rare`.

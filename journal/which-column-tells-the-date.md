@@ -36,3 +36,4 @@ Treating a column that nearly agrees as the same would put a night's rows into c
 ## Cases that the manual leaves out
 
 - A period or timed outages ask for `--dated-by` where the choice matters. A fit by dates, weeks or months alone also asks if a column that is no mode would keep other rows, whose two dates are over a day apart. Without it, a period that could go by several reads all of a dataset's weeks.
+- In a dataset: If the rows have several columns of dates, give `--dated-by COLUMN` once, to an add or a drop, to say which one is the row's date. Until then the first column is used, and a drop is refused if another column would keep any of the rows. Naming another column than the first rewrites the dataset.

@@ -19,3 +19,4 @@ At first they were also applied to any dataset that lacked them. That put the re
 - The result of a dataset records the filters of its adds too, and they hold for later files unless a warm start filters the same column. They keep that dataset's `--day-starts`. They name no erased rider, so a fit of files that still have one includes that rider. A dataset goes only by its own, and its `--dated-by`, `--day-starts`, `--key`, `--order` and `--timezone` likewise replace another dataset's. `anomalies` refuses a filter that would leave out over 2% of the result's input, and warns if it cannot tell.
 - A label with no exact match in the result is matched across types, case, leading zeros and a UUID's dashes. Later input is refused if it has other modes, lacks the value column, or has a mode in which no label matches, apart from dates and refitted modes. A new column that looks like a count is refused too, unless the fit or the later command has `--count-rows`.
 - A fit's own list of outages replaces the dataset's rows with the same labels and start, and warm starts keep those rows until the dataset's entry changes. If a drop may have removed that entry, the warm start is refused until the outage is given again.
+- Options on the command line come first, then those of the dataset that is read, and then the result's. A warm start does not inherit `--allow-overlap`.
