@@ -16,13 +16,13 @@ Only the chosen one was built.
 - **Older datasets** have too few signs. Their next add reads the stored labels and keys once to gather them.
 - **Repeats** get the fit's verdict on the earlier files themselves, [where those are still there](bugs/repeats-passed-between-adds.md).
 
-**The check.** `tests/cli/test_dataset_histories.py` plays seeded histories on five nodes. After each step the add and a fit of the files must both refuse, or both have DuckDB's total and nonzeros, and `verify` must agree with the files. Before this round's fixes all 8 seeds failed.
+**The check.** `tests/cli/test_dataset_histories.py` plays seeded histories on five nodes. After each step the add and a fit of the files must both refuse, or both have DuckDB's total and nonzeros, and `verify` must agree with the files. Before these fixes all 8 seeds failed.
 
 **Where the two still differ.** A fit refuses a file of padded ids beside one of shorter ids on that sign alone, and an add only on a real pair. An add refuses rows that equal stored ones in every stored column, though a fit could tell them apart by another.
 
 **Runs.** The suite's 8 histories pass, and so did 20 more. The manual's weekly script ran for two weeks of raw taps with late ones, on five nodes, and both totals were DuckDB's.
 
-**Cost.** A fifth night of 2.8 million raw taps was added on four nodes and four cores of a busy machine, alternately with the previous release. The times include this round's other changes, such as those to the readers.
+**Cost.** A fifth night of 2.8 million raw taps was added on four nodes and four cores of a busy machine, alternately with the previous release. The times include the release's other changes, such as those to the readers.
 
 | Seconds | e85b66e | Now |
 |---|---|---|

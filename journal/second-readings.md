@@ -40,7 +40,7 @@ The simulator could meet neither: its controller gathers with whole periods and 
 | `test_deleting.py`, `test_vetting.py`, `test_etcd_database.py`, `test_restart_*.py` | They demand more: no key is left, transactions and removals are covered, and so are four hosts. |
 | `test_dataset_sums.py`, `test_keys.py`, `test_unled_datasets.py`, `test_late_stalls.py`, `test_ledger_waits.py` | They strike the requests that took the old ones' place, with the same limits. |
 | `test_upgrading.py`, `upgrade/test_clusters.py`, `test_results.py`, `test_docs.py` | They follow two breaks: the first release's unfinished fits begin again, and verification in parts is gone. Nothing keeps a restarted fit from ending above its earlier loss. |
-| `test_range_assignment.py`: more failures before an assignment is given up | The test is of this round, and follows a changed rule. It now also demands that the first three do not. |
+| `test_range_assignment.py`: more failures before an assignment is given up | The test is new in this release, and follows a changed rule. It now also demands that the first three do not. |
 | `test_the_leader_at_full_size.py` waits for all nodes but the leader | A large cluster's leader gets no block. The bounds are the same. |
 | `recorded_node.py` never puts an assignment off when ranges are tested | The story needs its assignment. Putting one off is tested only in the simulator. |
 | Tests that fit on the defaults, such as `test_nothing_is_left.py` and the statistical ones | They judge what a user gets, which is now one block. |

@@ -10,7 +10,7 @@ import pytest
 from elastic_cp import InputError
 from elastic_cp.client.options import checked
 from elastic_cp.tensor.days.calendar import Day, date_of, day_of
-from elastic_cp.tensor.days.period import checked_period, cut_weekdays
+from elastic_cp.tensor.days.period import LEAST_HOURS_CUT, checked_period
 from elastic_cp.tensor.source import InputOptions, Seen
 
 MONDAY = 4
@@ -30,14 +30,15 @@ def read(days, **options):
     return checked_period(days, InputOptions.for_new_job(checked(1, options)))
 
 
-def weekday_hours(days):
-    return read(days).weekday_hours
+def cut_weekdays(days):
+    hours = read(days).weekday_hours
+    return [day for day, (_, lacking) in enumerate(hours) if lacking.bit_count() >= LEAST_HOURS_CUT]
 
 
 @pytest.mark.parametrize(("rows", "is_a_cut"), [(120, False), (900, True)])
 def test_a_quiet_days_empty_evening_is_no_cut(rows, is_a_cut):
     last = taps(UNTIL_21, rows)
-    assert cut_weekdays(weekday_hours(period(7, d6=last)), weekday_hours(period(7))) == [6] * is_a_cut
+    assert cut_weekdays(period(7, d6=last)) == [6] * is_a_cut
     assert bool(read(period(14, rows, d13=last)).partial_days) == is_a_cut
 
 
@@ -45,9 +46,9 @@ def test_a_holiday_within_the_period_is_a_day_and_as_few_rows_after_it_are_in_do
     assert read(period(21, d9=taps(ALL_DAY, 30), d23=taps(ALL_DAY, 30))).partial_days == (MONDAY + 23,)
 
 
-def test_an_earlier_result_without_hours_leaves_the_like_days_to_tell():
-    assert cut_weekdays(weekday_hours(period(5, d4=taps((1 << 12) - 1, 400))), ()) == [4]
-    assert not cut_weekdays(weekday_hours(period(5)), ())
+def test_the_like_days_tell_that_a_weekdays_only_date_is_cut():
+    assert cut_weekdays(period(5, d4=taps((1 << 12) - 1, 400))) == [4]
+    assert not cut_weekdays(period(5))
 
 
 def from_date(first, days, *shares, weekdays=7):

@@ -127,14 +127,6 @@ def period_of(days: DayHours, options: InputOptions, seen: Seen = NOTHING_SEEN) 
     return Period(counted, slight, tuple(sorted(partial)), hours, strays=_strays(all_days, counted, usual))
 
 
-def cut_weekdays(own: WeekdayHours, other: WeekdayHours) -> list[int]:
-    """Within their only date. Short service looks the same, unless the `other` period has none."""
-    usual = [hours for hours, _ in other] or [DAYTIME] * DAYS_A_WEEK
-    return [
-        day for day, (_, lacking) in enumerate(own) if (lacking & usual[day]).bit_count() >= LEAST_HOURS_CUT
-    ]
-
-
 def _thin_start(dates: dict[int, Day]) -> list[int]:
     """Of less than a week."""
     days, amounts = list(dates), [own.amount for own in dates.values()]
