@@ -3,11 +3,13 @@
 import asyncio
 import functools
 from pathlib import Path
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import cell_counts, cell_steps
 from elastic_cp.protocol.windows import scans, size_estimate
@@ -200,4 +202,31 @@ def test_a_question_finds_its_files_past_a_node_that_fails_to_pass_the_listing_o
         assert not any("no live node has a copy" in event.text for event in record.events)
         (undo or place.start)()
 
+    play_among_many(story)
+
+
+def test_a_leader_that_can_be_spared_neither_counts_cells_nor_passes_them_on():
+    async def story(world, taps):
+        asked = count(world, "request", ("CountCells", "SumCells"))
+        with mock.patch.object(placement, "NODES_A_SPARE", 12):
+            await finished(world, await taps.fit())
+        assert {place for _, place in asked} == set(world.places) - {world.leader}
+
+    play_among_many(story)
+
+
+def test_questions_at_once_are_counted_by_different_holders(monkeypatch):
+    async def story(world, taps):
+        monkeypatch.setattr(cell_steps, "ROWS_A_COUNTER", 10**9)
+        monkeypatch.setattr(cell_steps, "COUNT_S", 1000)
+        for job in [await taps.fit(), await taps.fit()]:
+            await finished(world, job)
+        assert len(chosen) == 2 and chosen[0] and chosen[0].isdisjoint(chosen[1])
+
+    def noted(*arguments, choose=cell_steps._files_by_node):
+        chosen.append(set(found := choose(*arguments)))
+        return found
+
+    chosen = []
+    monkeypatch.setattr(cell_steps, "_files_by_node", noted)
     play_among_many(story)

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core.mesh import arrange
-from elastic_cp.protocol.core.placement import owner_rota, place_blocks, replica_holders
+from elastic_cp.protocol.core.placement import owner_count, owner_rota, place_blocks, replica_holders
 from elastic_cp.protocol.core.ports import Member
 
 
@@ -71,3 +71,9 @@ def test_a_lost_machine_changes_only_its_own_triple_and_its_own_shards():
         )
         moved = [node for node, own in replica_holders(left, nodes).items() if own[:2] != kept_by[node][:2]]
         assert len(moved) == 2
+
+
+@pytest.mark.parametrize(("shared_rows", "rank", "owners"), [(168 + 9, 8, 2), (12_000 + 168 + 9, 32, 20)])
+def test_few_shared_rows_have_few_owners(shared_rows, rank, owners):
+    nodes = cluster(20, 1)
+    assert owner_count(nodes, 20, 4 * rank * shared_rows, arrange(nodes, nodes)) == owners

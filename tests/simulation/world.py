@@ -13,8 +13,8 @@ import xxhash
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import placement, tree
 from elastic_cp.protocol.core import registry as registry
-from elastic_cp.protocol.core import tree
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import DataFolder, Declaration, FolderRecord
 from elastic_cp.protocol.core.ports import Bookmark, Host, Member
@@ -374,6 +374,7 @@ class World:
         ):
             unmeasured = [] if self.measures_speeds else [(stragglers, "ASK_EVERY_S", LONGEST_RUN_S)]
             spread = [(allocation, "TINY_ROWS", 0), (allocation, "NODE_COST_ROWS", 1e-9)]
+            spread.append((placement, "LEAST_OWNER_BYTES", 1e-9))
             for limit in spread * (not self.has_tiny_jobs) + self.limits + unmeasured:
                 lowered.enter_context(mock.patch.object(*limit))
             yield

@@ -14,6 +14,8 @@ from elastic_cp.tensor.layout.grid import Sharding
 STAND_IN_REPLICA_HOLDERS = 3
 LARGE_SHARD_BYTES = 256_000
 """Of what a block touches. While shards are larger, a column of the mesh gains from another owner."""
+LEAST_OWNER_BYTES = 50_000
+"""That an owner gets in a step. Fewer cost less than a further call from every worker."""
 NODES_A_SPARE = 64
 """One in so many gets no block, the leader first. A lost block would else halve some survivor's speed."""
 
@@ -173,7 +175,7 @@ def owner_count(workers: Sequence[Member], blocks: int, shared_bytes: int, mesh:
     elif relayed:
         wanted = math.isqrt(round_bytes // 25_000)
     else:
-        wanted = max(32, math.isqrt(round_bytes // 100_000))
+        wanted = min(max(32, math.isqrt(round_bytes // 100_000)), round_bytes // LEAST_OWNER_BYTES)
     most = max(mesh.width, min(len(workers), shared_bytes // LARGE_SHARD_BYTES)) if relayed else len(workers)
     return min(most, max(2, min(blocks, wanted)))
 

@@ -112,6 +112,8 @@ class Cluster:
     learn: Callable[[JobRecord], None]
     allocation: Allocation
     last_copies: LastCopies = field(default_factory=LastCopies)
+    counting_until: dict[str, float] = field(default_factory=dict)
+    """By node, when it should have counted the cells that jobs have asked of it."""
 
 
 @dataclass

@@ -10,11 +10,11 @@ from typing import Never, TypeVar
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import stored_format
-from elastic_cp.protocol.core.mesh import Mesh, arrange
+from elastic_cp.protocol.core import placement, stored_format
+from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.ports import Member, Refused, Request
 from elastic_cp.protocol.core.records import Inputs
-from elastic_cp.protocol.core.tasks import Scope, every, first
+from elastic_cp.protocol.core.tasks import Scope, every, first, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.core.tree import WIDEST
 from elastic_cp.protocol.epochs.view import Recover, View, by_node, some
@@ -23,6 +23,7 @@ from elastic_cp.protocol.load.cell_counts import HELD_S, CountCells, HoldCells, 
 from elastic_cp.protocol.load.messages import Prepare
 from elastic_cp.protocol.load.sums import with_sums
 from elastic_cp.protocol.nodes.heartbeats import TICK_S
+from elastic_cp.protocol.nodes.speeds import UNANSWERED
 from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles
 from elastic_cp.protocol.windows.versions import tile_files
@@ -36,8 +37,10 @@ T = TypeVar("T")
 
 MOST_LOSSES = 3
 """A count begins anew after each failure. After so many the rows are shuffled, which keeps its progress."""
-ROWS_A_COUNTER = 4_000_000
+ROWS_A_COUNTER = 8_000_000
 """A node gets further files until it has so many, since its table and its messages cost as much as they."""
+COUNT_S = 1.0
+"""Roughly what so many take a node of the usual speed, with their sending."""
 
 
 async def fill_blocks(view: View, inputs: Inputs) -> Grid | None:
@@ -99,7 +102,8 @@ async def _counting(view: View, inputs: Inputs, work: Callable[["_Count"], Await
     able = [
         node for node in members.prompt() if node.works and members.is_usable(node) and node not in cut_off
     ]
-    files = await view.cluster.host.threads.quick(lambda: _files_by_node(view, inputs, set(able)))
+    able, time = placement.unburdened(able, view.cluster.host.me), now()
+    files = await view.cluster.host.threads.quick(lambda: _files_by_node(view, inputs, set(able), time))
     count = _Count(view, inputs, files, able if len(files) > WIDEST else [])
     try:
         return await first(work(count), count.keep_holding(), count.until_one_is_lost())
@@ -107,15 +111,27 @@ async def _counting(view: View, inputs: Inputs, work: Callable[["_Count"], Await
         Scope().spawn(count.let_go())
 
 
-def _files_by_node(view: View, inputs: Inputs, able: set[Member]) -> dict[Member, list[LocatedTiles]]:
-    """Each goes to the least busy node that holds it. One that none could count soon is read from afar."""
-    files = tile_files(inputs.sources)
+def _files_by_node(
+    view: View, inputs: Inputs, able: set[Member], time: float
+) -> dict[Member, list[LocatedTiles]]:
+    """Each goes to the least busy node that holds it. One that none could count soon is read from afar.
+
+    Of equal holders it takes the one that would end first, by its speed and other jobs' counts.
+    """
+
+    def end(node: Member) -> float:
+        speed = max(view.cluster.members.speeds.usual.get(node.machine, 1.0), UNANSWERED)
+        return max(time, until.get(node.id, time)) + COUNT_S / speed
+
+    files, until = tile_files(inputs.sources), view.cluster.counting_until
     found, rows = defaultdict[Member, list[LocatedTiles]](list), Counter[Member]()
     most = max(ROWS_A_COUNTER, 1.5 * sum(own.rows for own in files) / max(1, len(able)))
     for file in sorted(files, key=lambda own: -own.rows):
         holders = [node for node in view.inventory.of(file.file.name) if node in able and rows[node] < most]
         begun = [node for node in holders if 0 < rows[node] < ROWS_A_COUNTER]
-        node = min(begun or holders or able or view.workers, key=rows.__getitem__)
+        node = min(begun or holders or able or view.workers, key=lambda own: (rows[own], end(own)))
+        if node not in found:
+            until[node.id] = end(node)
         found[node].append(ranges.locate_tiles(view, file))
         rows[node] += file.rows
     return dict(found)
@@ -129,7 +145,10 @@ class _Count:
     ) -> None:
         self._view, self._inputs = view, inputs
         self._files = {node.address: tuple(own) for node, own in files.items()}
-        self._mesh: Mesh | None = arrange(view.cluster.members.known(), relays) if relays else None
+        known, me = view.cluster.members.known(), view.cluster.host.me
+        self._mesh = arrange(known, relays) if relays else None
+        self._own_mesh = arrange(known, [*relays, me]) if relays else None
+        """The leader passes on no cells, but its calls take its own open connections."""
         self._outsiders = sorted({*files, *relays}.difference(view.members), key=lambda node: node.id)
 
     async def survey(self, *, is_bound: bool) -> Survey | None:
@@ -186,4 +205,4 @@ class _Count:
 
     def _ask(self, request: Callable[[list[str]], Request[T]]) -> Awaitable[list[T]]:
         cluster = self._view.cluster
-        return ask_counters(cluster.peers, cluster.host.me.address, self._files, self._mesh, request)
+        return ask_counters(cluster.peers, cluster.host.me.address, self._files, self._own_mesh, request)
