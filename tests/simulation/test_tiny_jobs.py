@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.epochs import allocation, deferral
 from tests.simulation import counting, users
 from tests.simulation.__main__ import run_seed
@@ -124,3 +125,16 @@ def test_it_begins_again_on_one_version_of_a_dataset_that_changes_meanwhile(vict
 def test_random_faults_break_no_promise(kind, datasets):
     results = (run_seed(kind + seed, datasets=datasets) for seed in TINY[:12])
     assert {seed: failure for seed, _, _, failure in results if failure} == {}
+
+
+@pytest.mark.parametrize("nodes_a_spare", [12, 13])
+def test_among_many_a_small_job_avoids_machines_that_have_been_slower(nodes_a_spare):
+    async def story(world):
+        first = await finished(world, await users.submit(world, **QUICK))
+        world.leader.node._election.leader._members.speeds.usual |= dict.fromkeys(first.machines, 0.7)
+        await asyncio.sleep(allocation.CROWDED_FOR_S)
+        second = await finished(world, await users.submit(world, **QUICK))
+        assert set(first.workers).isdisjoint(second.workers) == (nodes_a_spare == 12)
+
+    (world := tiny_world(12)).limits.append((placement, "NODES_A_SPARE", nodes_a_spare))
+    play(story, world)

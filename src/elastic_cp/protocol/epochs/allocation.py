@@ -50,6 +50,8 @@ TINY_JOBS_A_NODE, TINY_S = 3, 10.0
 """More would only make each so slow that it saves its stages. One that lasts longer no longer counts."""
 SERVING_AS_JOBS = 2
 """The leader, and one node of each ledger host. Ten analysts' requests take up to two thirds of its core."""
+CHOSEN_LAST_BELOW = 0.8
+"""Of the usual speed. Every step waits for the slowest worker."""
 CROWDED_FOR_S = 30.0
 """So long after jobs ran side by side, a small one takes no more nodes than it would in company."""
 LOAN_S = 10.0
@@ -374,6 +376,11 @@ class Allocation:
         others = {node.machine for node in self._members.usable() if node.works and node not in left_out}
         return silent if len(others) >= 2 else set()
 
+    def _lagging(self, everyone: Share) -> set[str]:
+        """Machines that were slower than usual in earlier jobs, if there are many to choose from."""
+        usual = self._members.speeds.usual if placement.spare_count(everyone.workers) else {}
+        return {machine for machine, share in usual.items() if share < CHOSEN_LAST_BELOW}
+
     def everyone(self, claim: Claim) -> Share:
         """For a job that has no share yet."""
         silent, passed_over = self.silent(claim), self.passed_over(claim.record.id)
@@ -420,7 +427,7 @@ class Allocation:
         if claim.is_tiny:
             tiny = _jobs_by_node([each for each in alike if each.is_tiny and now() - each.began_at < TINY_S])
             full.update(node for node, jobs in tiny.items() if jobs + (node in serving) >= TINY_JOBS_A_NODE)
-        ranked = _ranked(claim, self._in_order[1], small_jobs, taken, serving, full)
+        ranked = _ranked(claim, self._in_order[1], small_jobs, taken, serving, full, self._lagging(everyone))
         ranked.sort(key=passed_over.__contains__)
         ranked.sort(key=self.silent(claim).__contains__)
         workers = [node for node in ranked if node.works][: min(most, max(len(claim.workers), wanted))]
@@ -626,11 +633,12 @@ def _ranked(
     large: Counter[str],
     serving: set[str],
     full: set[str],
+    lagging: set[str],
 ) -> list[Member]:
     """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
     had, holders = claim.workers, claim.listed.holders
 
-    def busyness(node: str) -> tuple[int, ...]:
+    def busyness(node: str, machine: str) -> tuple[int, ...]:
         is_crowded, jobs = (
             small[node] >= MOST_SMALL_JOBS_A_NODE,
             small[node] + SERVING_AS_JOBS * (node in serving),
@@ -642,10 +650,11 @@ def _ranked(
             large[node],
             jobs,
             node in serving,
+            machine in lagging,
             node not in holders,
         )
 
-    return sorted(nodes, key=lambda node: busyness(node.id))
+    return sorted(nodes, key=lambda node: busyness(node.id, node.machine))
 
 
 def _is_large(claim: Claim, most: int) -> bool:
