@@ -52,7 +52,9 @@ def report(weekly):
     spans = defaultdict(list)
     for event in json.loads(path.read_text())["traceEvents"]:
         if event["ph"] == "X" and event["pid"] > 1:
-            spans[event["name"]].append((event["dur"] / 1e6, event["ts"] / 1e6, event["args"]["cpu_ms"] / 1e3))
+            spans[event["name"]].append(
+                (event["dur"] / 1e6, event["ts"] / 1e6, event["args"]["cpu_ms"] / 1e3)
+            )
     print(*(f"{name}:%.1f@%.1f/%.1f" % max(each) for name, each in spans.items() if max(each)[0] > 0.35))
 
 

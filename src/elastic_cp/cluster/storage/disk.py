@@ -26,7 +26,7 @@ from typing import TypeVar
 
 import msgspec
 
-from elastic_cp.cluster.storage import erasing_room, files, reserve, write_log
+from elastic_cp.cluster.storage import erasing_room, files, precedence, reserve, write_log
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.backup_folders import ID_PREFIX, KEPT, RECEIPTS, RECORDS
 from elastic_cp.protocol.core.ports import Member
@@ -180,7 +180,8 @@ class FolderDisk:
             with self._tree_lock:
                 if self._log.write(path, data, self._reserve_bytes):
                     return
-        temporary = self._write_temporary(path, data)
+        with precedence.turn(self._folder.parent, memoryview(data).nbytes, is_first=is_of_a_job) as give_way:
+            temporary = self._write_temporary(path, data, give_way)
         try:
             with self._tree_lock, self._room.following(path):
                 files.make_folder(path.parent)
@@ -197,12 +198,14 @@ class FolderDisk:
         if not self._room.is_for(path):
             self._room.adjust()
 
-    def _write_temporary(self, path: Path, data: bytes | memoryview) -> Path:
+    def _write_temporary(self, path: Path, data: bytes | memoryview, give_way: Callable[[], None]) -> Path:
         usual = 0 if path.parent.name in (KEPT, RECEIPTS, RECORDS) else self._reserve_bytes  # For backups.
         size, reserve_bytes = memoryview(data).nbytes, usual
         while True:
             try:
-                return files.write_temporary(self._scratch, data, self._nodes_on_host, reserve_bytes)
+                return files.write_temporary(
+                    self._scratch, data, self._nodes_on_host, reserve_bytes, give_way
+                )
             except OSError as error:
                 may_have_more = error.errno in files.NO_ROOM and self._room.is_for(path)
                 if not (may_have_more and (given := self._room.give_up(size))):

@@ -3,6 +3,7 @@
 import errno
 import os
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from elastic_cp.cluster.storage import reserve
@@ -30,7 +31,13 @@ def make_folder(folder: Path) -> None:
         sync(folder.parent)
 
 
-def write_temporary(folder: Path, data: bytes | memoryview, writers: int = 1, reserve_bytes: int = 0) -> Path:
+def write_temporary(
+    folder: Path,
+    data: bytes | memoryview,
+    writers: int = 1,
+    reserve_bytes: int = 0,
+    before_part: Callable[[], None] = lambda: None,
+) -> Path:
     """A new private file in `folder` whose contents are durable. `writers` may be using the disk at once."""
     step = max(FEWEST_SYNCED_BYTES, UNSYNCED_BYTES // writers)
     descriptor, name = tempfile.mkstemp(dir=folder, prefix=".writing-")
@@ -38,6 +45,7 @@ def write_temporary(folder: Path, data: bytes | memoryview, writers: int = 1, re
         with open(descriptor, "wb") as file:
             view = memoryview(data).cast("B")
             for start in range(0, max(len(view), 1), step):
+                before_part()
                 reserve.require_room(folder, len(view) - start, reserve_bytes)
                 file.write(view[start : start + step])
                 file.flush()
