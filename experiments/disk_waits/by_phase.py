@@ -3,7 +3,6 @@
 PYTHONPATH=benchmarks:experiments/disk_waits SLOW_CALLS=/dev/shm/slow python experiments/disk_waits/by_phase.py DIR ...
 """
 
-import json
 import os
 import threading
 import time
@@ -32,7 +31,6 @@ def report(weekly):
     with Cluster(weekly.cluster[1]) as cluster:
         job = cluster.jobs()[-1].job
         phases = cluster._run(cluster._control.job(job)).phases
-        cluster.job(job).trace(path := weekly._folder / "trace.json")
     table, zero = np.array(samples), phases[0].start
     print("phase from s | MB read written discarded, flushes | cores idle system stolen")
     for name, start, end in [*((p.name, p.start, p.end) for p in phases), ("+", phases[-1].end, time.time())]:
@@ -45,17 +43,10 @@ def report(weekly):
         began, spent, name = line.split()
         if float(began) > zero - 1:
             calls[name].append((float(spent), float(began) - zero))
-    for name, each in sorted(calls.items(), key=lambda item: -max(item[1])[0])[:8]:
+    for name, each in sorted(calls.items(), key=lambda item: -max(item[1])[0])[:3]:
         starts = [start for _, start in each]
         print(name, f"n{len(each)} sum{sum(s for s, _ in each):.0f}", "max%.2f@%.1f" % max(each), end=" ")
         print(f"{min(starts):.1f}-{max(starts):.1f}")
-    spans = defaultdict(list)
-    for event in json.loads(path.read_text())["traceEvents"]:
-        if event["ph"] == "X" and event["pid"] > 1:
-            spans[event["name"]].append(
-                (event["dur"] / 1e6, event["ts"] / 1e6, event["args"]["cpu_ms"] / 1e3)
-            )
-    print(*(f"{name}:%.1f@%.1f/%.1f" % max(each) for name, each in spans.items() if max(each)[0] > 0.35))
 
 
 refresh.Weekly.show_spans = lambda weekly: len(weekly.taps) > 8 and report(weekly)

@@ -150,7 +150,7 @@ def write_part(path: Path, data: memoryview) -> None:
 
 def _why_no_predictive_fit(exported: Exported) -> str | None:
     problem = exported.layout.at_rank(exported.manifest.rank).problem
-    if exported.manifest.predictive_interval or problem.fixed:
+    if exported.manifest.predictive_interval or problem.fixed or problem.assigning:
         return None
     if is_out_of_reach(problem):
         return "it cannot be measured on a tensor of this size with several long modes, at this rank"

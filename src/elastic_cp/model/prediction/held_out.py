@@ -83,8 +83,8 @@ def _limits(problem: Problem) -> tuple[int, int]:
 
 
 def validated_blocks(problem: Problem) -> list[int]:
-    """None beside fixed modes, since both methods take every row to have been fitted to these entries."""
-    if problem.fixed or is_out_of_reach(problem):
+    """None if any rows are given, since both methods take every row to have been fitted to these entries."""
+    if problem.fixed or problem.assigning or is_out_of_reach(problem):
         return []
     count = min(problem.blocks, _folds(problem) if is_fitted_afresh(problem) else MOST_BLOCKS)
     return [(2 * place + 1) * problem.blocks // (2 * count) for place in range(count)]
