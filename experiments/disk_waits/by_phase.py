@@ -1,6 +1,6 @@
 """`benchmarks/refresh.py`, with what the disk and the cores did in each phase, and the slow calls on files.
 
-PYTHONPATH=benchmarks:experiments/disk_waits SLOW_CALLS=/dev/shm/slow python experiments/disk_waits/by_phase.py DIR ...
+With `benchmarks` and this folder in PYTHONPATH, and a file to write in SLOW_CALLS.
 """
 
 import os
@@ -45,7 +45,12 @@ def report(weekly):
             calls[name].append((float(spent), float(began) - zero))
     for name, each in sorted(calls.items(), key=lambda item: -max(item[1])[0])[:3]:
         starts = [start for _, start in each]
-        print(name, f"n{len(each)} sum{sum(s for s, _ in each):.0f}", "max%.2f@%.1f" % max(each), end=" ")
+        print(
+            name,
+            f"n{len(each)} sum{sum(s for s, _ in each):.0f}",
+            "max{:.2f}@{:.1f}".format(*max(each)),
+            end=" ",
+        )
         print(f"{min(starts):.1f}-{max(starts):.1f}")
 
 

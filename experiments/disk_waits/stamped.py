@@ -1,5 +1,5 @@
 #!/usr/bin/env python
-"""An `elastic-cp` for `benchmarks/questions.py --command`, which notes when `assign` or `verify` says each line."""
+"""For `benchmarks/questions.py --command`: notes when `assign` or `verify` says each line."""
 
 import subprocess
 import sys
