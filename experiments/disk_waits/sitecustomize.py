@@ -19,6 +19,8 @@ def timed(name):
                     if "elastic_cp" in frame.f_code.co_filename:
                         callers.append(frame.f_code.co_name.strip("_")[:10])
                     frame = frame.f_back
+                if name == "unlink":
+                    callers = ["tiles" if "-" in os.path.basename(arguments[0]) else "other"]
                 with open(os.environ["SLOW_CALLS"], "a") as log:
                     log.write(f"{began} {spent} {name}<{'<'.join(callers)}\n")
 

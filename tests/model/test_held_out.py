@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import afresh, held_out
@@ -149,3 +150,4 @@ def test_a_large_tensor_with_several_long_modes_is_not_measured(shape, nnz, is_m
     totals = Totals(nnz, nnz, nnz, nnz, 1.0)
     problem = Problem(settings=Settings(rank=32), shape=shape, grid=(4, 1, 1), slice_mode=0, totals=totals)
     assert bool(held_out.validated_blocks(problem)) == is_measured
+    assert not held_out.validated_blocks(replace(problem, assigning=True))
