@@ -19,7 +19,7 @@ from tests.cli.running import TAP_MODES, taps
 from tests.faults.testbed import Testbed
 from tests.gateway.site import Gateway
 
-PORTS = 31391, 31392
+PORTS = 25391, 25392
 FAULTS = ["kill"] * 4 + ["pause", "kill both", "node", "leader", "revoke", "revoke", "ledger"]
 
 

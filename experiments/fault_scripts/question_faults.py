@@ -3,6 +3,7 @@
     python question_faults.py FOLDER SEED SECONDS MACHINES NODES
 
 Each answer is held against the raw taps, less the riders that its version of the dataset lacks.
+With an odd seed, jobs have few nodes. With FAULTS_WIDEST=3 too, they list the others' files along a tree.
 """
 
 import contextlib
@@ -29,8 +30,20 @@ from tests.faults import recorded_node
 from tests.faults.testbed import WITH_SPARES, Testbed
 
 NODE = f"""
-import runpy
+import os, runpy, signal
+from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import cell_steps
+from tests.faults.switches import Switches
+
+def trapping(view, nodes, down_to_outsiders=View._down_to_outsiders):
+    if down := down_to_outsiders(view, nodes):
+        speakers = [own for own in nodes if own.address in down._speakers and own.id not in view.by_id]
+        switches = Switches(os.environ["FAULTS_RECORD"] + "/switches")
+        if speakers and switches.claim("trap-outsider-pause", speakers[-1].id):
+            os.kill(speakers[-1].pid, signal.SIGSTOP)
+    return down
+
+View._down_to_outsiders = trapping
 cell_steps.ROWS_A_COUNTER = 0
 cell_steps.WIDEST = 4
 runpy.run_path({recorded_node.__file__!r}, run_name="__main__")
@@ -38,7 +51,7 @@ runpy.run_path({recorded_node.__file__!r}, run_name="__main__")
 MODES = [["station", "time:hour"], ["station", "fare", "time:hour"], ["card", "station", "time:hour"]]
 PERIODS = [(3, 23), (10, 16), (10, 23)]
 POINTS = ["CountCells", "SumCells", "OpenCells", "OpenWindow", "GetParts", "Build", "GetSums", "Serve"]
-POINTS += ["Forward", "ListFolders", "CheckRange"]
+POINTS += ["Forward", "ListFolders", "CheckRange", *["outsider"] * 6]
 FAULTS = ["trap kill"] * 3 + [
     "trap pause",
     "trap pause",

@@ -53,14 +53,14 @@ FAULTS = (FAULTS + " cancel delete restart erase").split()
 SINCE, END = datetime(2025, 3, 10), datetime(2025, 3, 24)
 
 
-def cells_due(files):
+def cells_due(files, end=END):
     rows = {}
     for path in files:
         for row in pq.read_table(
             path, columns=["card", "transaction", "station", "time", "fare"]
         ).to_pylist():
             rows[row["card"], row["transaction"]] = row
-    kept = (row for row in rows.values() if SINCE <= row["time"] < END)
+    kept = (row for row in rows.values() if SINCE <= row["time"] < end)
     return Counter((row["card"], row["station"], row["fare"], row["time"].hour) for row in kept)
 
 
@@ -91,7 +91,9 @@ def contents(out):
             pq.read_table(own).to_pydict() for own in sorted(folder.glob("*.parquet"))
         ]
     said = json.loads((out / "result.json").read_text())
-    return found | {key: value for key, value in said.items() if key not in ("seconds", "phase_seconds")}
+    return found | {
+        key: value for key, value in said.items() if key not in ("seconds", "phase_seconds", "series")
+    }
 
 
 class Trial:
