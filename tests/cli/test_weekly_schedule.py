@@ -34,34 +34,56 @@ def daily_files():
     return dict(sorted(files.items()))
 
 
-def test_each_week_has_exactly_the_last_row_of_each_tap(desk):  # noqa: F811
-    script = (DEPLOY / "weekly-fit").read_text()
-    (words,) = re.findall(
-        'Environment="ADD_OPTIONS=(.*)"', (DEPLOY / "elastic-cp-weekly.service").read_text()
-    )
-    settings = {"ELASTIC_CP_CLUSTER": str(desk / "team"), "TAPS": str(desk / "feed"), "ADD_OPTIONS": words}
-    settings |= {"WEEKS": str(WEEKS), "RANK": "3"}
-    run("cluster", "up", "team", "--nodes", 2)
-    (desk / "results").mkdir()
-    files, latest, rows_sent, earlier = daily_files(), {}, 0, None
-    for week in range(WEEKS, RUNS + 1):
-        sunday = MONDAY + timedelta(7 * week - 1)
-        for sent in [own for own in files if own <= sunday]:
-            write(desk / f"feed/{sent}.csv", rows := files.pop(sent))
-            latest |= {row["transaction"]: row for row in rows}
-            rows_sent += len(rows)
-        stand_ins = f'date() {{ command date "${{@/last Sunday/{sunday}}}"; }}\n'
-        stand_ins += f'elastic-cp() {{ {shlex.join(COMMAND)} "$@"; }}\n'
-        subprocess.run(
-            ["bash", "-c", stand_ins + script], cwd="results", env=os.environ | settings, check=True
-        )
+class Schedule:
+    """Sends the feed week by week, and holds each week's result against the last row of each tap."""
 
-        kept = [row for row in latest.values() if row["time"].date() > sunday - timedelta(7 * WEEKS)]
+    def __init__(self, desk):  # noqa: F811
+        (words,) = re.findall(
+            'Environment="ADD_OPTIONS=(.*)"', (DEPLOY / "elastic-cp-weekly.service").read_text()
+        )
+        self.settings = {"ELASTIC_CP_CLUSTER": str(desk / "team"), "TAPS": str(desk / "feed")}
+        self.settings |= {"ADD_OPTIONS": words, "WEEKS": str(WEEKS), "RANK": "3"}
+        self.desk, self.files, self.latest, self.rows_sent, self.earlier = desk, daily_files(), {}, 0, None
+        (desk / "results").mkdir()
+
+    def send(self, week):
+        self.sunday = MONDAY + timedelta(7 * week - 1)
+        for sent in [own for own in self.files if own <= self.sunday]:
+            write(self.desk / f"feed/{sent}.csv", rows := self.files.pop(sent))
+            self.latest |= {row["transaction"]: row for row in rows}
+            self.rows_sent += len(rows)
+
+    def follow(self, script, status=0, **environment):
+        stand_ins = f'date() {{ command date "${{@/last Sunday/{self.sunday}}}"; }}\n'
+        stand_ins += f'elastic-cp() {{ {shlex.join(COMMAND)} "$@"; }}\n'
+        done = subprocess.run(
+            ["bash", "-c", stand_ins + script],
+            cwd=self.desk / "results",
+            env=os.environ | self.settings | environment,
+            capture_output=True,
+            text=True,
+        )
+        assert done.returncode == status, done.stderr
+        return done.stderr
+
+    def check(self, ask=run_json):
+        first = self.sunday - timedelta(7 * WEEKS - 1)
+        kept = [row for row in self.latest.values() if row["time"].date() >= first]
         cells = {(row["card"], row["station"], f"{row['time']:%a %H}", row["fare"]) for row in kept}
-        result = json.loads((desk / "results/latest/result.json").read_text())
-        assert rows_sent > len(latest) and (result["total"], result["nnz"]) == (len(kept), len(cells))
-        shown = run_json("dataset", "show", "taps", "--cluster", "team")
+        result = json.loads((self.desk / "results/latest/result.json").read_text())
+        assert self.rows_sent > len(self.latest)
+        assert (result["total"], result["nnz"]) == (len(kept), len(cells))
+        shown = ask("dataset", "show", "taps", "--cluster", "team")
         assert shown["rows_by_day"] == Counter(str(row["time"].date()) for row in kept)
-        assert (result["warm_start"] and result["warm_start"]["job"]) == earlier
-        assert f"{len(kept):,}" in (desk / f"results/{sunday}/report.html").read_text()
-        earlier = result["job"]
+        assert (result["warm_start"] and result["warm_start"]["job"]) == self.earlier
+        assert f"{len(kept):,}" in (self.desk / f"results/{self.sunday}/report.html").read_text()
+        self.earlier = result["job"]
+
+
+def test_each_week_has_exactly_the_last_row_of_each_tap(desk):  # noqa: F811
+    run("cluster", "up", "team", "--nodes", 2)
+    schedule = Schedule(desk)
+    for week in range(WEEKS, RUNS + 1):
+        schedule.send(week)
+        schedule.follow((DEPLOY / "weekly-fit").read_text())
+        schedule.check()
