@@ -83,7 +83,7 @@ def test_a_drop_and_an_add_have_the_same_guards(cluster, dataset, tmp_path):
             drop(TYPO, yes=True)
         with pytest.raises(LargeDrop, match="takes 16 days and 800 rows"):
             drop(day(16))
-    with pytest.raises(InputError, match="is after its last day"):
+    with pytest.raises(InputError, match=r"is after its last day.*--until"):
         cluster.dataset("never").add(new, modes=STORED, key=KEY, drop_before=TYPO)
     assert (dataset.show().version, dataset.show().rows) == (1, 1050)
     changed = dataset.add(new, drop_before=day(16), yes=True)

@@ -33,7 +33,8 @@ def check(
         last = f"its last day, {date_of(max(days))}" if days else "every row, since it has none"
         raise InputError(
             f"dataset {name} was not changed: {before} is after {last}, so a drop before it would leave "
-            "nothing. Check the date; to remove every row, use `elastic-cp dataset delete`"
+            "nothing. Check the date. A refresh's weeks end last Sunday, unless you say --until. "
+            "To remove every row, use `elastic-cp dataset delete`"
         )
     if len(lost) > max(UNCONFIRMED_DAYS, kept) and not yes:
         raise LargeDrop(
