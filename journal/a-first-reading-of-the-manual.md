@@ -64,3 +64,31 @@ Some of these also changed for new features meanwhile.
 Without the page of performance, docs/ went from 38,074 words to 35,226. Few cases had ended: most of what went is still true, and only moved. Plain sentences are also longer than the ones that they replace, so some pages grew.
 
 The promises, the stored formats, the list of commands and the backup page take over 8,000 words, and may lose no fact. Reaching 22,000 would take fewer features and options, or would leave behaviour that users meet undocumented.
+
+## A second reading
+
+Another model that was new to the project read every page at `db07b823`. It then ran the commands that no test runs on the tutorial's generated weeks: `refresh`, filters, lookups, `table`, `--names`, drops and erasures. It did not run the steps for real machines, systemd, Slurm or Kubernetes.
+
+| What it met | What was done |
+|---|---|
+| The first example on datasets was refused, since the generated weeks have a column `transaction`. The test's files have none. | The example says `--no-key`, and what to give in its place. |
+| `refresh` of those weeks said that a date which nobody had typed would drop everything, and offered `dataset delete`. | The message says that the weeks end last Sunday, and names `--until`. |
+| The table of packages lacked `gateway`, and the glossary did not join "long mode" and "long column". | Added |
+| The page on testing cited runs of three earlier commits. | They [moved](fault-tests.md#the-runs-that-the-manual-used-to-cite). |
+| The changelog gave a format to saved parts, which are gone, and listed its speed-ups as internals. The one step that stops an unattended schedule was the fifth row of a table. | It opens with the gains and five steps. |
+
+The README and docs/ went from 37,834 words to 34,573, as `wc -w` counts them, which takes about 2,800 bars of tables and the like for words. **The aim of 22,000 is missed again**, and the journal gained about as many words as the manual lost.
+
+| Cut | Words saved |
+|---|---|
+| `formats`: fields that only the program reads are named, and described here. So are the insides of a cluster's files. | 720 |
+| `input`, `cli`, `machines`: what `--help` or a refusal says | 1,010 |
+| `results`, `datasets`, `operating`: rare cases and thresholds | 940 |
+
+| Not cut | Why |
+|---|---|
+| The backup scripts could be files in `deploy/`, for about 650 words. | Operators have been told to take them from that page, and an installed wheel has no `deploy/`. |
+| The promises' timings could move here. | The simulator checks them, and a promise that only the journal has is a weaker one. |
+| The list of commands could give way to `--help`. | It is the one place that links each option to its page, and a test keeps it complete. |
+
+A search for dead code (`vulture`, and each top-level name against its importers) found one function of six lines, `cut_weekdays`. Three more are used only by tests, benchmarks or an experiment, and stay. The runs of six lines that occur twice are signatures, imports and lists of fields. So the source's size is not dead weight that a tool can find.
