@@ -54,6 +54,21 @@ A burst of 200 submissions from one core was accepted in 6.3, 6.6 and 6.1 s, aga
 | Jobs a minute of five clients, before and after | 142, 142 | 168, 93 |
 | From the nodes' start to the first answer | 5 s | **117 s** |
 
+## Where those two figures go
+
+**The burst is bound by the benchmark's clients.** Each spends 24 to 29 ms on its first submission, mostly in first uses: msgspec reads the records' annotations, and `re` compiles. So 200 need 4.8 s of one core, or 2.9 s of two. With two cores for them, as the target has it, all were accepted in 3.4, 4.8 and 3.3 s, and the median one in 0.9 to 1.5. The load average was 110. Nothing was changed.
+
+**The history costs etcd more than the leader.** With 100,000 kept records of 1.3 kB, and four cores for all, the first answer came after 38 s. The three members used 28 processor seconds, which had one core in the run of 117 s, and the leader 16. A page goes through the log, so every member builds it, and a second sends it again.
+
+| Option, none built | What it could gain |
+|---|---|
+| A nearer end for each page's range. etcd walks its index to the end, which takes 47 ms for 100,000 keys, on each of 250 pages. | About 9 of etcd's seconds |
+| Quicker decoding | At most the 4.6 s that it takes the leader, and 2.9 for Base64 |
+| Later pages at a fixed revision, outside the log | About half of etcd's seconds. But a damaged member's revision may be stale, and two would then agree on an old list. |
+| An index of the unended jobs | The whole wait. Every user of the catalog would have to know whether it needs the ended jobs too. |
+
+Only the last would change the order of the wait.
+
 ## What stands in the way
 
 - **A new leader reads every kept record before it starts a job.** Pages now grow from 16 records to hundreds, and the figure above has that. An index of the unended jobs would let it start at once, but sweeps and the check for a ledger that has gone back rely on the whole list.

@@ -12,4 +12,4 @@ Status: fixed. The run on 496 machines was not repeated.
 
 **Wrong guesses.** We looked for work that grows with files times nodes, and for the upkeep's. Neither fits a cost that only the first question paid. `benchmarks/rounds.py` charges nothing for a new connection, so it cannot show this. On 500 machines its add took over 12 GB, and was stopped.
 
-**Left.** With eight questions at once, the last one's `list` took 4.8 s and its `shuffle` 16 s. The leader's core was full then too, and each question lists and counts by itself. That was not profiled.
+**Left.** With eight questions at once, the last one's `list` took 4.8 s and its `shuffle` 16 s. The leader's core was full then too, and each question lists and counts by itself. [Its causes have their own entry](../questions-on-hundreds-of-machines.md).
