@@ -17,6 +17,7 @@ def query_handlers(
     host: Host, peers: Peers, reader: Reader, parts: Parts
 ) -> dict[type, Callable[[Any], Coroutine[Any, Any, Any]]]:
     node = QueryNode(host, peers, reader, parts, HeldRows())
+    orders: dict[str, verification.Order] = {}
     return {
         HoldRows: node.held.hold,
         GetRows: partial(exchange.get_rows, node),
@@ -25,6 +26,6 @@ def query_handlers(
         margins.SumBy: partial(margins.sum_by, node),
         census.TakeCensus: partial(census.take_census, node),
         verification.ScatterRows: partial(verification.scatter_rows, node),
-        verification.PutOrder: partial(verification.put_order, node),
-        verification.CheckRange: partial(verification.check_range, node),
+        verification.PutOrder: partial(verification.put_order, orders),
+        verification.CheckRange: partial(verification.check_range, node, orders),
     }

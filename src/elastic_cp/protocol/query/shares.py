@@ -1,7 +1,7 @@
 """A node's share of a query's input, and how the answers for all shares are added up in a tree."""
 
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
@@ -21,7 +21,6 @@ from elastic_cp.tensor.stored.window import Question
 
 if TYPE_CHECKING:
     from elastic_cp.protocol.load.reader import Reader
-    from elastic_cp.protocol.query.verification import Order
 
 T = TypeVar("T")
 
@@ -47,7 +46,6 @@ class QueryNode:
     reader: "Reader"
     parts: Parts
     held: HeldRows
-    orders: dict[str, "Order"] = field(default_factory=dict)
 
     def scanner(self, question: Question) -> Scanner:
         return Scanner(self.parts, self.host.threads, Pool(), question)

@@ -232,13 +232,13 @@ async def scatter_rows(node: QueryNode, request: ScatterRows) -> None:
     node.held.put(request.wanted.name, found)
 
 
-async def put_order(node: QueryNode, request: PutOrder) -> None:
-    node.orders[request.name] = request.order
-    asyncio.get_running_loop().call_later(HELD_S, node.orders.pop, request.name, None)
+async def put_order(orders: dict[str, Order], request: PutOrder) -> None:
+    orders[request.name] = request.order
+    asyncio.get_running_loop().call_later(HELD_S, orders.pop, request.name, None)
 
 
-async def check_range(node: QueryNode, named: CheckRange) -> Checked:
-    if (request := node.orders.pop(named.name, None)) is None:
+async def check_range(node: QueryNode, orders: dict[str, Order], named: CheckRange) -> Checked:
+    if (request := orders.pop(named.name, None)) is None:
         raise Refused("missing", "a node no longer has the factor rows that it was sent")
     model, compute, holding = request.model, node.host.threads.compute, request.reading.holding
 
