@@ -186,7 +186,8 @@ async def _export_result(world, record):
     try:
         await export(world, record.id)
     except ElasticError as error:
-        lost = rest.lost(world, rest.version_files(record, record.manifests[-1]))
+        lists = rest.folder_files(record.lists) if record.lists else {}
+        lost = rest.lost(world, rest.version_files(record, record.manifests[-1]) | lists)
         if not (lost and isinstance(error, export_files.ExportStalled)):
             raise Violation(f"progress: the export of {record.id} failed: {error}") from error
         world.counts["outcome: export stalled, with every copy of a file gone"] += 1
