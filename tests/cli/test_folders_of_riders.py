@@ -57,3 +57,28 @@ def test_a_folders_label_is_nowhere_after_its_erasure(tmp_path):
                 time.sleep(0.2)
         finally:
             cluster.down()
+
+
+@pytest.mark.parametrize("upload", [False, True])
+def test_no_name_of_a_file_or_a_plain_folder_reaches_the_ledger_or_a_log(tmp_path, upload):
+    paths = [tmp_path / "taps" / own for own in (f"{CARDS[0]}.csv", f"{CARDS[1]}/taps.csv", "Doe, Jane.csv")]
+    for card, path in zip(CARDS, paths, strict=False):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        times = [f"2025-03-{3 + day:02} 08:{day:02}:07" for day in range(7)]
+        save(path, {"card": [card] * 7, "station": [f"S{at % 3}" for at in range(7)], "time": times})
+    (bad := tmp_path / f"{CARDS[3]}.csv").write_text("card,station,time\nA,S1,2025-03-20 08:00\nA,S1,\n")
+    with Cluster.up(tmp_path / "cluster", 2) as cluster:
+        try:
+            dataset = cluster.dataset("taps")
+            assert dataset.add(paths, modes=MODES, no_key=True, upload=upload).rows == 21
+            with pytest.raises(InputError, match=f"{bad}, line 3"):
+                dataset.add(bad, upload=upload)
+            job = cluster.submit(paths, 1, modes=["card", "station", "time:hour"], upload=upload)
+            job.wait()
+            assert job.status().inputs == cluster.jobs()[-1].inputs == tuple(map(str, paths))
+            assert {own.path for own in job.export(tmp_path / "result").summary.inputs} == {*map(str, paths)}
+        finally:
+            cluster.down()
+    for needle, places in places_of([b"CARD-", b"Jane", job.id.encode()], tmp_path / "cluster").items():
+        in_ledger_or_log = [own for own in places if not own.startswith("/") or ".log" in own]
+        assert bool(in_ledger_or_log) == (needle == job.id.encode()), in_ledger_or_log

@@ -13,10 +13,12 @@ from tests.simulation import dataset_seeds, feeds, inputs, seeds
 from tests.simulation.checkers import Violation
 
 
-def run_seed(seed, log=None, datasets=False):
+def run_seed(seed, log=None, datasets=False, hidden_paths=False):
     """Returns the seed, its counts, its digest, and why it failed, if it did."""
     kind = dataset_seeds if datasets else seeds
     began, world, failure = time.process_time(), kind.make_world(seed, log), None
+    if hidden_paths:
+        world.hide_paths()
     try:
         world.run(kind.story)
     except Violation as violation:
@@ -35,8 +37,9 @@ def main():
     parser.add_argument("--log", action="store_true", help="print what happens, for the first seed alone")
     parser.add_argument("--digests", action="store_true", help="print a hash of each run")
     parser.add_argument("--datasets", action="store_true", help="users change and fit a dataset")
+    parser.add_argument("--hidden-paths", action="store_true", help="the ledger may have no input's path")
     options = parser.parse_args()
-    run = functools.partial(run_seed, datasets=options.datasets)
+    run = functools.partial(run_seed, datasets=options.datasets, hidden_paths=options.hidden_paths)
     start, _, stop = options.seeds.partition(":")
     wanted = range(int(start), int(stop or int(start) + 1))
 

@@ -65,6 +65,7 @@ class Taps:
         paths, options, uploads, change = self._add(paths, upload)
         change = replace(change, before=None if keep else since, yes=True)
         add = Spec(inputs=paths, options=InputOptions.for_new_job(options), settings=ADDING, change=change)
+        add = replace(add, known_folders=self._world.known_folders(paths))
         window = {"modes": inputs.MODES, "since": since, "until": until}
         return await self._submit((f"dataset:{NAME}",), window, uploads, add=add)
 
@@ -113,6 +114,7 @@ class Taps:
         settings = Settings(
             rank=counting.RANK, period=2, batch=100, pull=0, ridge=0.0, seed=world.counts["jobs"]
         )
+        spec["known_folders"] = world.known_folders(add.inputs if (add := spec.get("add")) else paths)
         spec = Spec(
             inputs=paths, options=InputOptions.for_new_job(options), settings=settings, change=change, **spec
         )

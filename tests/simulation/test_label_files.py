@@ -57,6 +57,12 @@ def test_random_faults_break_no_promise_with_a_filter(first):
     assert {seed: failure for seed, _, _, failure in results if failure} == {}
 
 
+@pytest.mark.parametrize("datasets", [False, True])
+def test_random_faults_break_no_promise_if_no_path_may_reach_the_ledger(datasets):
+    results = (run_seed(seed, datasets=datasets, hidden_paths=True) for seed in range(8))
+    assert {seed: failure for seed, _, _, failure in results if failure} == {}
+
+
 def test_a_copy_that_is_lost_before_the_second_is_made_does_not_count():
     async def story(world, taps):
         delays = iter([0.0, 3.0])

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import random
 import secrets
 from collections import Counter, defaultdict
@@ -222,7 +223,16 @@ class World:
         self.control = Control(
             *self.ports(self.client), self.client.wall_clock, ask_kernel=self.client.ask_kernel
         )
+        self.hides_paths = False
         self._log = log
+
+    def hide_paths(self):
+        """No name counts as the cluster's own, so each job's paths lie in its file of lists."""
+        self.hides_paths = True
+        self.labels.secrets.add(os.path.basename(inputs.top()).encode())
+
+    def known_folders(self, paths):
+        return () if self.hides_paths else (inputs.top(), *(own for own in paths if own.startswith("/")))
 
     @property
     def now(self):
@@ -310,7 +320,7 @@ class World:
         if key.startswith("jobs/"):
             known = self.records.get(job := key.removeprefix("jobs/")) or JobRecord.of_deleted(job)
             record = self.labels.with_quotes(registry.decode(entry, JobRecord)) if entry else known.erased()
-            self.records[job] = record
+            self.records[job] = record = self.labels.with_paths(record) if self.hides_paths else record
             self.note(
                 f"{place} writes {record.id}: {record.state}, epoch {record.epoch}, "
                 f"version {record.version}, {record.reason}"

@@ -117,6 +117,8 @@ class ChangeChecker:
 
     def _wrote_job(self, job):
         self._submitted.setdefault(job.id, (job.spec, len(self.versions) - 1))
+        if self._world.hides_paths and job.lists and not job.epoch:  # Its paths come after its first write.
+            self._submitted[job.id] = job.spec, self._submitted[job.id][1]
         if job.state == "failed":
             self._check_failure(job)
         if job.spec.add and job.manifests and not job.is_added:

@@ -61,6 +61,9 @@ def litter(world):
     records = tuple(
         f"{each.id}/records/{each.version:010d}-" for each in world.datasets.records.values() if each.schema
     )
+    if world.hides_paths:  # An unfinished fit keeps its client's lists, as it does its uploads.
+        fits = (own for own in world.records.values() if own.spec and not own.change)
+        records += tuple(f"{own.id}/lists-" for own in fits if own.state not in FINISHED)
     for place in running(world):
         extra = [name for name in place.platter.files.keys() - kept if not name.startswith(records)]
         if extra := [name for name in extra if not _is_a_needed_receipt(world, name)]:

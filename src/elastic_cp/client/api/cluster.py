@@ -282,8 +282,18 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
                 control, spec.options, spec.change.dataset if spec.change else name
             )
             spec = msgspec.structs.replace(spec, options=options)
-        spec = msgspec.structs.replace(spec, submitter=spec.submitter or _user())
+        known = self._known_folders(control) if reader.inputs and not named_by(reader.inputs) else ()
+        add = spec.add and msgspec.structs.replace(spec.add, known_folders=known)
+        spec = msgspec.structs.replace(
+            spec, submitter=spec.submitter or _user(), add=add, known_folders=known
+        )
         return self._job(self._run(control.submit(spec, uploads, rows, sums)))
+
+    def _known_folders(self, control: Control) -> tuple[str, ...]:
+        if self.config.data_folders is None:
+            return (str(self.config.path.parent),)
+        later = self._run(control.registry.folders()).changes.folders
+        return (*self.config.data_folders, *(each.path for each in later))
 
     def _with_zone_rules(self, control: Control, options: InputOptions, dataset: str | None) -> InputOptions:
         """The nodes may have other releases of `tzdata`."""

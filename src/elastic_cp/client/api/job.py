@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.api.bridge import Bridge, Errands
 from elastic_cp.client.api.history import events_of, history_of
+from elastic_cp.client.api.job_filters import FilterLabels
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.statuses import POLL_S, Heed, Watch, look_at, status_of
 from elastic_cp.client.options import Location
@@ -52,7 +53,11 @@ class Job:
         return f"<Job {self.id}>"
 
     def status(self) -> Status:
-        return self._run(look_at(self._control, self.id, lookup=self._lookup))[1]
+        record, status = self._run(look_at(self._control, self.id, lookup=self._lookup))
+        if status.state == "stalled" or not any("*" in path for path in status.inputs):
+            return status
+        self._run((filed := FilterLabels(self._control)).read([record]))
+        return msgspec.structs.replace(status, inputs=filed.put_in(status, record).inputs)
 
     def versions(self) -> list[SavedVersion]:
         """Oldest first. Only the latest ones can still be exported."""

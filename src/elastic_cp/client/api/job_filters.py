@@ -1,4 +1,4 @@
-"""The filters of jobs, as a listing shows them. Labels appear by the rules of `results/privacy.py`."""
+"""Jobs' filters and paths, as a listing shows them. Labels appear by the rules of `results/privacy.py`."""
 
 import contextlib
 from collections.abc import Collection
@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.client.results.privacy import are_riders, has_long_number, is_always_public
+from elastic_cp.client.status import Status
 from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, Control
 from elastic_cp.protocol.core import distance, label_files
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
@@ -30,33 +31,37 @@ def shown_filters(record: JobRecord, whole: tuple[Filter, ...] | None = None) ->
 
 
 class FilterLabels:
-    """Reads the labels that may be shown from the jobs' files, once for each job."""
+    """Reads the paths, and the labels that may be shown, from the jobs' files, once for each job."""
 
     def __init__(self, control: Control) -> None:
         self._control = control
-        self._read: dict[str, tuple[Filter, ...]] = {}
+        self._read: dict[str, label_files.JobLists] = {}
         """By the file's folder."""
 
     async def read(self, records: Collection[JobRecord]) -> None:
         """The latest first, for a short while. A listing does not wait for nodes that are away."""
-        folders = {own.lists.path: own.lists for own in records if own.lists and _may_show_labels(own)}
-        self._read = {path: where for path, where in self._read.items() if path in folders}
+        folders = {own.lists.path: own.lists for own in records if own.lists and _has_more_to_show(own)}
+        self._read = {path: own for path, own in self._read.items() if path in folders}
         if unread := [folder for path, folder in reversed(folders.items()) if path not in self._read]:
             with contextlib.suppress(TimeoutError, LedgerUnavailable):
                 async with distance.timeout(ASK_TIMEOUT_S):
                     alive = await self._control.alive()
                     await few_at_a_time((self._read_one(alive, own) for own in unread), READS_AT_ONCE)
 
-    def of(self, record: JobRecord) -> tuple[str, ...]:
-        return shown_filters(record, self._read.get(record.lists.path) if record.lists else None)
+    def put_in(self, status: Status, record: JobRecord) -> Status:
+        if (own := self._read.get(record.lists.path) if record.lists else None) is None:
+            return status
+        filters = shown_filters(record, own.options.where)
+        return replace(status, filters=filters, inputs=own.patterns or status.inputs)
 
     async def _read_one(self, alive: list[Member], folder: Folder) -> None:
         name, stored = folder.name(0), folder.files[0]
         if (
             data := await small_files.read(self._control.network, alive, name, stored, ASK_TIMEOUT_S)
         ) is not None:
-            where = label_files.unpack(data, label_files.JobLists).options.where
-            self._read[folder.path] = tuple(replace(own, listed=None) for own in where)
+            whole = label_files.unpack(data, label_files.JobLists)
+            shown = label_files.Lists(tuple(replace(own, listed=None) for own in whole.options.where))
+            self._read[folder.path] = label_files.JobLists(shown, patterns=whole.patterns)
 
 
 def _named_public(record: JobRecord) -> list[str]:
@@ -65,11 +70,13 @@ def _named_public(record: JobRecord) -> list[str]:
     )
 
 
-def _may_show_labels(record: JobRecord) -> bool:
+def _has_more_to_show(record: JobRecord) -> bool:
+    if record.spec is None or (record.ended and record.change):  # Its file is gone.
+        return False
     named = _named_public(record)
-    return any(
+    return any("*" in path for path in record.spec.inputs) or any(
         is_always_public(own.name, own.time_part, named) or is_public_by_name(own.name, named)
-        for own in (record.spec.options.where if record.spec else ())
+        for own in record.spec.options.where
     )
 
 

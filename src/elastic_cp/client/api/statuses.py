@@ -13,6 +13,7 @@ from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
 from elastic_cp.protocol.access.leader_link import LEAST_TIMEOUT_S
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.sights import Sight
+from elastic_cp.protocol.core.bare_paths import bare_text
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import both, every, now
@@ -67,7 +68,7 @@ async def look_at_all(control: Control, labels: FilterLabels) -> list[Status]:
     seen = await sights.listing(control)
     records = [each.record for each in seen]
     found, _ = await both(_statuses(control, seen), labels.read(records))
-    return [replace(status, filters=labels.of(own)) for status, own in zip(found, records, strict=True)]
+    return [labels.put_in(status, own) for status, own in zip(found, records, strict=True)]
 
 
 async def _statuses(control: Control, seen: Collection[Sight]) -> list[Status]:
@@ -92,6 +93,12 @@ async def _status(control: Control, sight: Sight, alive: Sequence[Member] | None
         from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
 
         record = await with_quotes(control, record, QUOTES_TIMEOUT_S if record.ended else _ROLL_CALL_S, alive)
+    if (
+        progress
+        and (whole := progress.whole_reason)
+        and bare_text(whole, record.known_folders) == record.reason
+    ):
+        record = replace(record, reason=whole)
     assert record.spec is not None
     saved = versions[-1] if (versions := record.versions) else None
     status = Status(

@@ -192,7 +192,7 @@ class Erasure:
         ]
         summary = replace(summary, options=options, events=list(map(self._event_without, summary.events)))
         inputs = [
-            replace(own, path=path_labels.bare(own.path, self._star_if_listed)) for own in summary.inputs
+            replace(own, path=path_labels.changed(own.path, self._star_if_listed)) for own in summary.inputs
         ]
         summary = replace(summary, inputs=inputs).with_labels(
             lambda mode, own: (~self._are_listed(mode, text_array(own))).tolist()
@@ -204,7 +204,7 @@ class Erasure:
         return "*" if any(self._are_listed(name, text_array([label])).any() for name in self._lists) else None
 
     def _event_without(self, event: Event) -> Event:
-        text = path_labels.bare_text(event.text, self._star_if_listed)
+        text = path_labels.changed_text(event.text, self._star_if_listed)
         forms = text, without_paths(text), "its text named an erased label"
         return replace(event, text=next(text for text in forms if not self._quotes_any(text)))
 

@@ -45,7 +45,7 @@ class DetachedHandler(logging.handlers.QueueHandler):
 
 class Formatter(logging.Formatter):
     def format(self, record: logging.LogRecord) -> str:
-        return path_labels.bare_text(self._without_quotes(record))
+        return path_labels.changed_text(self._without_quotes(record))
 
     def _without_quotes(self, record: logging.LogRecord) -> str:
         if not (record.exc_info and (error := record.exc_info[1])):

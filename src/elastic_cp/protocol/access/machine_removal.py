@@ -1,5 +1,6 @@
 """Forgetting a machine, after which nothing waits for it. That must lose no input or saved file unnoticed."""
 
+from collections.abc import Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -7,12 +8,15 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.folders import FolderRecord
-from elastic_cp.protocol.core.records import Mounts
+from elastic_cp.protocol.core.records import Inputs, JobRecord, Mounts
 from elastic_cp.protocol.core.wording import some
+from elastic_cp.protocol.jobs.messages import NodeStatus
 from elastic_cp.protocol.listing.messages import ListInputs
+from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.inventory import Inventory
-from elastic_cp.tensor.input import path_labels
+from elastic_cp.tensor.input import search
 
 LISTING_TIMEOUT_S = 30.0
 
@@ -80,6 +84,19 @@ async def _with_last_copies_on(control: Control, name: str) -> str:
     )
 
 
+def _holders(inputs: Inputs) -> set[str]:
+    return set[str]().union(*inputs.by_holders())
+
+
+async def _whole(control: Control, record: JobRecord, nodes: Sequence[NodeStatus]) -> Inputs | None:
+    """If a running node has the job's lists. Those of an add go when it ends."""
+    if (folder := record.lists) is None:
+        return None
+    alive = [node.member for node in nodes if node.alive]
+    data = await small_files.read(control.network, alive, folder.name(0), folder.files[0], LISTING_TIMEOUT_S)
+    return None if data is None else label_files.unpack(data, label_files.JobLists).listed
+
+
 async def _only_on(control: Control, name: str) -> dict[str, str]:
     """By path, a job that listed it."""
     (leaving, staying), nodes = await _machines(control, name), await control.nodes()
@@ -90,16 +107,23 @@ async def _only_on(control: Control, name: str) -> dict[str, str]:
     for record in (await control.registry.readable_jobs())[0].values():
         for run in () if record.deleted else range(record.run + 1):  # A restart may be waiting to list.
             inputs = await control.inputs(replace(record, run=run))
+            if inputs and inputs.is_bare and run == record.run and leaving & _holders(inputs):
+                inputs = await _whole(control, record, nodes) or inputs
             for machines, files in inputs.by_holders().items() if inputs else ():
                 if inputs and machines & leaving and not machines & staying:
                     lost |= {
-                        (own.path, own.fingerprint * (inputs.is_bare and "=*" in own.path)): record.id
+                        (own.path, own.fingerprint * (inputs.is_bare and "*" in own.path)): record.id
                         for own in files
                     }
+    alike: dict[str, list[str]] = {}
     if lost:
         patterns = tuple(dict.fromkeys(path for path, _ in lost))
         found = await input_discovery.find(control, nodes, ListInputs(patterns, only_allowed=True))
         for file in (source.file for source in found.sources):
             lost.pop((file.path, ""), None)
-            lost.pop((path_labels.bare(file.path), file.fingerprint), None)
-    return {path: job for (path, _), job in lost.items()}
+            alike.setdefault(file.fingerprint, []).append(file.path)
+    return {
+        path: job
+        for (path, content), job in lost.items()
+        if not any(search.matches(path, other) for other in alike.get(content, ()))
+    }

@@ -5,11 +5,10 @@ import functools
 import math
 import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from pathlib import Path
 
 from elastic_cp.errors import ElasticError, Stalled
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import label_files, placement, stored_format
+from elastic_cp.protocol.core import bare_paths, label_files, placement, stored_format
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member, Network, Refused, Unreachable
 from elastic_cp.protocol.core.records import Spec, Upload, WarmStart
 from elastic_cp.protocol.core.registry import OnStall
@@ -78,10 +77,8 @@ class Uploader:
         self._start = zlib.crc32(job.encode())  # Or the first node would read every job's input.
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
-        name, data = (
-            f"{stored_format.upload_path(job)}/{index}-{Path(file.path).name}",
-            self._content_of(file),
-        )
+        name = f"{stored_format.upload_path(job)}/{index}-input{bare_paths.ending_of(file.path)}"
+        data = self._content_of(file)
         return Upload(file, name, await self._send(name, stored_format.as_array(data)))
 
     async def send_warm_start(

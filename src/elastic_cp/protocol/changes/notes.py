@@ -140,10 +140,10 @@ def _without_erased_folders(notes: Notes, salt: bytes) -> Notes:
 
     def renamed(own: Added) -> Added:
         place, origin = (
-            path_labels.bare(own.place, change),
-            own.origin and path_labels.bare(own.origin, change),
+            path_labels.changed(own.place, change),
+            own.origin and path_labels.changed(own.origin, change),
         )
-        return replace(own, file=path_labels.bare_file(own.file, change), place=place, origin=origin)
+        return replace(own, file=path_labels.changed_file(own.file, change), place=place, origin=origin)
 
     return replace(notes, added=tuple(map(renamed, notes.added)))
 

@@ -3,8 +3,7 @@
 Rules:
 - A record in the ledger is *bare*: each list of labels, or of their hashes, is replaced by `FILED`, and the
   record names the file that has them. Whoever needs the lists reads that file, and has the *whole* record.
-- A folder's name such as `card=123` has a label too. The ledger has such paths as `path_labels.py` bares
-  them, and the job's lists have them whole.
+- A path may have a label too. The ledger has it as `bare_paths.py` makes it, and the job's lists whole.
 - A message that may quote the input is a *quote*. It lies in a file too, and its event has only a summary.
 - A file is durable before a record names it, and never changes. It has random bytes, so that no guessed label
   can be tried against its checksum.
@@ -20,10 +19,10 @@ import msgspec
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core import bare_paths, stored_format
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
+from elastic_cp.protocol.core.bare_paths import Known
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Source, Spec, Upload
-from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.input.lookups import Lookup
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import Filter, InputFile, InputOptions
@@ -71,7 +70,7 @@ class JobLists(msgspec.Struct, frozen=True):
     moved: tuple[tuple[str, str], ...] = ()
     uploads: tuple[InputFile, ...] = ()
     listed: Inputs | None = None
-    """Each of these four only if its paths have labels."""
+    """Each of these four only if its paths are not bare."""
     add: Spec | None = None
     """The whole of a refresh's."""
 
@@ -83,6 +82,7 @@ class JobLists(msgspec.Struct, frozen=True):
         uploads: Sequence[InputFile] = (),
     ) -> "JobLists":
         erases, moved = (spec.change.erases, spec.change.moved) if spec.change else ((), ())
+        known = spec.known_folders
         return JobLists(
             Lists.of(spec.options),
             Lists.of(said or spec.options),
@@ -90,9 +90,9 @@ class JobLists(msgspec.Struct, frozen=True):
             erases if any(digests for _, digests in erases) else (),
             spec.change.salt if spec.change else b"",
             spec.notes.get(ORIGIN_NOTE),
-            spec.inputs if _bare_paths(spec.inputs) != spec.inputs else (),
-            moved if tuple(map(_bare_paths, moved)) != moved else (),
-            tuple(uploads) if any(path_labels.bare_file(own) is not own for own in uploads) else (),
+            spec.inputs if _bare_paths(spec.inputs, known) != spec.inputs else (),
+            moved if any(_bare_paths(pair, known) != pair for pair in moved) else (),
+            tuple(uploads) if any(bare_paths.bare(own.path, known) != own.path for own in uploads) else (),
             add=spec.add,
         )
 
@@ -151,58 +151,55 @@ def bare(options: InputOptions) -> InputOptions:
 
 
 def bare_spec(spec: Spec) -> Spec:
+    known = spec.known_folders
     if change := spec.change:
-        erases, moved = tuple((name, b"") for name, _ in change.erases), tuple(map(_bare_paths, change.moved))
+        erases = tuple((name, b"") for name, _ in change.erases)
+        moved = tuple(_bare_paths(pair, known) for pair in change.moved)
         change = replace(change, erases=erases, salt=b"", moved=moved)
     if spec.add:
         spec = replace(spec, add=bare_spec(spec.add))
     notes = {name: FILED if name == ORIGIN_NOTE else note for name, note in spec.notes.items()}
     return replace(
-        spec, inputs=_bare_paths(spec.inputs), options=bare(spec.options), change=change, notes=notes
+        spec, inputs=_bare_paths(spec.inputs, known), options=bare(spec.options), change=change, notes=notes
     )
 
 
-def _bare_paths(paths: tuple[str, ...]) -> tuple[str, ...]:
-    return tuple(map(path_labels.bare, paths))
+def _bare_paths(paths: tuple[str, ...], known: Known) -> tuple[str, ...]:
+    return tuple(bare_paths.bare(path, known) for path in paths)
 
 
-def _bare_upload(upload: Upload) -> Upload:
-    return replace(upload, file=path_labels.bare_file(upload.file))
+def _bare_upload(upload: Upload, known: Known) -> Upload:
+    return replace(upload, file=bare_paths.bare_file(upload.file, known))
 
 
-def bare_inputs(inputs: Inputs) -> Inputs:
-    """The same object if no path has a label. Otherwise it tells only which machines hold the files."""
+def bare_inputs(inputs: Inputs, known: Known) -> Inputs:
+    """The same object if its paths are bare. Otherwise it tells only which machines hold the files."""
 
     def bare_source(own: Source) -> Source:
-        return replace(
-            own, file=path_labels.bare_file(own.file), upload=own.upload and _bare_upload(own.upload)
-        )
+        upload = own.upload and _bare_upload(own.upload, known)
+        return replace(own, file=bare_paths.bare_file(own.file, known), upload=upload)
 
     plan = inputs.recognized
     paths = [own.file.path for own in inputs.sources]
     if plan:
         paths += [*plan.paths.values(), *(path for pair in plan.moves for path in pair)]
         paths += (file.path for file, _ in plan.compressed.values())
-    if all(path_labels.bare(path) == path for path in paths):
+    if all(bare_paths.bare(path, known) == path for path in paths):
         return inputs
     return replace(inputs, sources=tuple(map(bare_source, inputs.sources)), recognized=None, is_bare=True)
 
 
-def with_bare_paths(record: JobRecord) -> JobRecord:
-    """For every write. The paths of its uploads, and those in its messages."""
-    texts = [
-        record.reason or "",
-        *(own.text for own in record.events),
-        *(own.file.path for own in record.uploads),
-    ]
-    if not any("=" in text for text in texts):
-        return record
-    return replace(
-        record,
-        uploads=tuple(map(_bare_upload, record.uploads)),
-        reason=record.reason and path_labels.bare_text(record.reason),
-        events=tuple(replace(own, text=path_labels.bare_text(own.text)) for own in record.events),
+def with_bare_paths(record: JobRecord, before: JobRecord | None = None) -> JobRecord:
+    """For every write. The paths of its uploads, and those in its messages. `before` had only bare ones."""
+    known, uploads = record.known_folders, record.uploads
+    if not (before and uploads is before.uploads):
+        uploads = tuple(_bare_upload(own, known) for own in uploads)
+    events = (
+        replace(own, text=bare_paths.bare_text(own.text, known)) if "/" in own.text else own
+        for own in record.events
     )
+    reason = record.reason and bare_paths.bare_text(record.reason, known)
+    return replace(record, uploads=uploads, reason=reason, events=tuple(events))
 
 
 def bare_job(record: JobRecord) -> JobRecord:

@@ -88,6 +88,8 @@ class Spec(msgspec.Struct, frozen=True, kw_only=True):
     priority: bool = False
     notes: dict[str, str] = {}
     """The client's own, such as where a warm start came from."""
+    known_folders: tuple[str, ...] = ()
+    """The cluster's own, whose names the ledger may have. See `bare_paths.py`."""
 
 
 class Source(msgspec.Struct, frozen=True):
@@ -123,7 +125,7 @@ class Inputs(msgspec.Struct, frozen=True):
     recognized: Recognized | None = None
     """In an add. With the sources and the schema, it is the whole plan that every epoch works from."""
     is_bare: bool = False
-    """Its paths had labels, so the job's lists have the whole of it. See `label_files.py`."""
+    """Its paths were not bare, so the job's lists have the whole of it. See `label_files.py`."""
 
     def by_holders(self) -> dict[frozenset[str], list[InputFile]]:
         """The files that lay on machines, by the machines that are known to have had them."""
@@ -416,6 +418,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def deleted(self) -> bool:
         return self.spec is None
+
+    @property
+    def known_folders(self) -> tuple[str, ...]:
+        return self.spec.known_folders if self.spec else ()
 
     @property
     def change(self) -> Change | None:

@@ -367,7 +367,7 @@ class Registry:
 
         def bare(record: JobRecord) -> JobRecord:
             new = change(record)
-            return label_files.with_bare_paths(new) if new is not record and new.is_bare else new
+            return label_files.with_bare_paths(new, record) if new is not record and new.is_bare else new
 
         once = _applied_once(bare, token)
 
@@ -389,7 +389,10 @@ class Registry:
 
     async def fix_inputs(self, record: JobRecord, inputs: Inputs) -> Inputs:
         """The first list to be written stands, unless a later epoch has pinned the dataset anew."""
-        key, inputs = f"inputs/{record.id}/{record.run}", label_files.bare_inputs(inputs)
+        key, inputs = (
+            f"inputs/{record.id}/{record.run}",
+            label_files.bare_inputs(inputs, record.known_folders),
+        )
 
         async def plan(draft: _Draft) -> Inputs:
             fixed = _standing(await draft.read(key, Inputs), record)
@@ -408,7 +411,7 @@ class Registry:
         def bare(found: Inputs) -> Inputs:
             if (read := found.dataset) and label_files.has_labels(read.options):
                 return replace(found, dataset=replace(read, options=label_files.bare(read.options)))
-            return label_files.bare_inputs(found) if not found.is_bare else found
+            return label_files.bare_inputs(found, record.known_folders) if not found.is_bare else found
 
         async def plan(key: str, draft: _Draft) -> None:
             if (found := await draft.read(key, Inputs)) and (new := bare(found)) is not found:

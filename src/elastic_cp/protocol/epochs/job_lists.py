@@ -45,7 +45,7 @@ async def inputs(view: View) -> Inputs | None:
 
 async def fix_inputs(view: View, listed: Inputs) -> Inputs:
     """The file comes first. If an earlier epoch's bare list lands meanwhile, it stands for this one."""
-    if label_files.bare_inputs(listed) is not listed:
+    if label_files.bare_inputs(listed, view.spec.known_folders) is not listed:
         folder = await _saved(view, replace(_own(view), listed=listed))
         await view.writer.write(lambda record: replace(record, lists=folder))
     return _whole(view, await view.cluster.registry.fix_inputs(view.writer.record, listed)) or listed

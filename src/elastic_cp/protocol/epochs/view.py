@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import label_files, placement, stored_format, tree
+from elastic_cp.protocol.core.bare_paths import bare_text
 from elastic_cp.protocol.core.label_files import JobLists
 from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.numerics import Numerics
@@ -42,7 +43,6 @@ from elastic_cp.protocol.storage import small_files
 from elastic_cp.protocol.storage.inventory import Inventory, folders_of
 from elastic_cp.protocol.storage.last_copies import LastCopies
 from elastic_cp.protocol.storage.messages import ListFolders, ReplicaHolder
-from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.repeats.whole_rows import RowSample
 
@@ -141,6 +141,8 @@ class JobWriter:
         self.row_samples: dict[tuple[int, int], dict[int, RowSample]] = {}
         """Those of a check for repeats that an epoch's end has interrupted, by reading and request."""
         self.uncommitted: Uncommitted | None = None
+        self.whole_reason: str | None = None
+        """The latest that had paths which the record lacks. `status` shows it while it holds."""
         self._cluster = cluster
         self._writing = asyncio.Lock()
         self._undecided = False
@@ -253,7 +255,7 @@ class JobWriter:
 
     async def set_state(self, state: State, reason: str | None = None, quote: str | None = None) -> None:
         """`quote` is the whole reason, if that may quote the input."""
-        reason = reason and path_labels.bare_text(encodable(reason))
+        reason = reason and self.bare_reason(reason)
         async with self._writing:
             is_so = not self._undecided and (self.record.state, self.record.reason) == (state, reason)
         if is_so:
@@ -264,6 +266,11 @@ class JobWriter:
         is_routine = (self.record.state, state) == ("loading", "running") and not self._undecided
         write = self.write_soon if is_routine else self.write
         await write(lambda record: noting(replace(record, state=state, reason=reason)))
+
+    def bare_reason(self, reason: str) -> str:
+        if (bare := bare_text(whole := encodable(reason), self.record.known_folders)) != whole:
+            self.whole_reason = whole
+        return bare
 
     async def note_zones(self, zone: str) -> None:
         """Before the job commits anything within this one zone, and with "" when it no longer has to."""

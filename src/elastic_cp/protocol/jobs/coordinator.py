@@ -23,7 +23,6 @@ from elastic_cp.protocol.changes import claims
 from elastic_cp.protocol.changes.refresh import Refresh
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import JobRecord, Manifest, Source, State
-from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.epochs import fallbacks
 from elastic_cp.protocol.epochs.allocation import Claim, Share
@@ -52,7 +51,6 @@ from elastic_cp.protocol.train import ranks
 from elastic_cp.protocol.train.messages import Ready, Sealed
 from elastic_cp.protocol.train.steps import Diverged
 from elastic_cp.protocol.train.versions import Outdone
-from elastic_cp.tensor.input import path_labels
 
 MOST_INTERNAL_ERRORS = 3
 FRUITLESS_BACKOFF_S = 5.0
@@ -119,6 +117,8 @@ class Coordinator:
     def progress(self) -> m.Progress:
         writer, attempt = self._writer, self._attempt
         progress = m.Progress(epoch=writer.record.epoch, phase=writer.phase, done=writer.done)
+        if writer.record.reason and writer.whole_reason:
+            progress = replace(progress, whole_reason=writer.whole_reason)
         if writer.phase == QUEUE_PHASE:
             place = self._cluster.allocation.place(self._claim)
             return replace(progress, queue_place=place, why_waiting=self._claim.why_queued)
@@ -218,11 +218,7 @@ class Coordinator:
 
         def change(record: JobRecord) -> JobRecord:
             was_lost = record.term < cluster.term and not self._is_handed_over(record)
-            why = (
-                path_labels.bare_text(encodable(reason))
-                if reason
-                else (COORDINATOR_LOST if was_lost else None)
-            )
+            why = writer.bare_reason(reason) if reason else COORDINATOR_LOST if was_lost else None
             record = replace(
                 record, epoch=record.epoch + 1, coordinator=cluster.host.me.id, term=cluster.term
             )

@@ -7,6 +7,7 @@ import os
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import claims
+from elastic_cp.protocol.core.bare_paths import bare_text
 from elastic_cp.protocol.core.label_files import summary_of_refusal
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.refusals import encodable
@@ -49,6 +50,8 @@ async def refuse(writer: JobWriter, message: str) -> None:
 async def fail(writer: JobWriter, reason: str, *, quote: str | None = None, bad_input: bool = False) -> None:
     """`quote` is the whole reason, if that may quote the input."""
     text = f"failed: {reason}"
+    if bare_text(reason, writer.record.known_folders) != reason:
+        quote = quote or reason
     note = functools.partial(writer.noted, text=text)
     noting = await writer.quoting([(text, f"failed: {quote}")]) if quote else note
     await writer.write(

@@ -85,6 +85,8 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     queue_place: int | None = None
     why_waiting: str | None = None
     """In the queue, or for its nodes' cores."""
+    whole_reason: str | None = None
+    """With the paths that the ledger lacks. It may be of an earlier stall."""
 
 
 class Admission(msgspec.Struct, frozen=True):

@@ -68,7 +68,7 @@ class Migration:
         registry = self._cluster.registry
         with contextlib.suppress(Refused):
             if job.lists or job.quotes or await self._move_record(job):
-                await registry.strip_inputs(job)
+                await registry.strip_inputs(self._catalog.job(job.id))
                 await registry.erase_long_lists(job.id)
                 self._cluster.learn(await registry.update_job(job.id, lambda old: replace(old, is_bare=True)))
 
@@ -77,7 +77,8 @@ class Migration:
         if (whole := await with_long_lists(registry, old) if old.has_long_lists else old) is None:
             return False
         assert whole.spec is not None
-        spec, inputs = whole.spec, await registry.inputs(old)
+        known = self._cluster.host.data_folders or (self._cluster.host.me.data_dir,)
+        spec, inputs = replace(whole.spec, known_folders=known), await registry.inputs(old)
         read = whole.layout.dataset if whole.layout else inputs and inputs.dataset
         said = whole.said and _without_tokens(whole.said)
         lists = JobLists.of(
@@ -86,7 +87,7 @@ class Migration:
             read.options if read else None,
             [own.file for own in old.uploads],
         )
-        if inputs and label_files.bare_inputs(inputs) is not inputs:
+        if inputs and label_files.bare_inputs(inputs, known) is not inputs:
             lists = replace(lists, listed=inputs)
 
         async def save(kind: str, content: JobLists | list[str]) -> Folder:
@@ -101,9 +102,10 @@ class Migration:
         of_quotes = await save(label_files.QUOTES, texts) if texts else None
 
         def moved(record: JobRecord) -> JobRecord:
-            if record.is_bare or _state(record) != _state(old):
+            if record.is_bare or record.spec is None or _state(record) != _state(old):
                 return record
-            new = replace(label_files.bare_job(record), lists=of_lists, has_long_lists=False)
+            new = label_files.bare_job(replace(record, spec=replace(record.spec, known_folders=known)))
+            new = replace(new, lists=of_lists, has_long_lists=False)
             new = _with_summaries(new, of_quotes) if of_quotes else new
             new = label_files.with_bare_paths(new)
             return record if new == record else new

@@ -1,7 +1,4 @@
-"""The labels that folders named like `card=123` bring into a path.
-
-A *bare* path has `*` for each, so it is a glob that matches the path. Dates stay, since they name nobody.
-"""
+"""The labels that folders named like `card=123` bring into a path. Dates name nobody."""
 
 import re
 from collections.abc import Callable
@@ -23,17 +20,17 @@ def _star(column: str, label: str) -> str:
     return "*"
 
 
-def bare(path: str, change: Change = _star) -> str:
+def changed(path: str, change: Change) -> str:
     return _changed(_IN_PATH, path, change)
 
 
-def bare_text(message: str, change: Change = _star) -> str:
+def changed_text(message: str, change: Change = _star) -> str:
     """Where a path's end is in doubt, it loses too much and not too little."""
     return _changed(_IN_TEXT, message, change)
 
 
-def bare_file(file: InputFile, change: Change = _star) -> InputFile:
-    if (path := bare(file.path, change)) == file.path:
+def changed_file(file: InputFile, change: Change) -> InputFile:
+    if (path := changed(file.path, change)) == file.path:
         return file
     own = (
         (name, label if _is_date(name, label) else change(name, label) or label)
@@ -47,9 +44,9 @@ def _is_date(column: str, label: str) -> bool:
 
 
 def _changed(folders: re.Pattern[str], text: str, change: Change) -> str:
-    def changed(folder: re.Match[str]) -> str:
+    def one(folder: re.Match[str]) -> str:
         column, label = map(unquote, folder.groups())
         new = None if _is_date(column, label) else change(column, label)
         return f"{folder[1]}={new}" if new else folder[0]
 
-    return folders.sub(changed, text) if "=" in text else text
+    return folders.sub(one, text) if "=" in text else text

@@ -37,5 +37,5 @@ def known(
 ) -> set[str]:
     """The listed paths that have such a label, and were added."""
     change = digester(erased, salt)
-    renamed = ((own.file.path, path_labels.bare(own.file.path, change)) for own in listed)
+    renamed = ((own.file.path, path_labels.changed(own.file.path, change)) for own in listed)
     return {path for path, remembered in renamed if remembered != path and remembered in added}
