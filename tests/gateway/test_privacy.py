@@ -6,6 +6,7 @@ from datetime import date, timedelta
 from functools import partial
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from hypothesis import example, given, settings
@@ -121,13 +122,59 @@ def test_an_option_that_may_single_out_riders_is_refused(site, options):
 @pytest.mark.parametrize("modes", [TAP_MODES, TAP_MODES[1:]], ids=["riders", "no riders"])
 def test_a_filter_that_leaves_few_riders_gives_no_figures(site, tmp_path, modes):
     seen = []
-    job = site.of("analyst").submit("dataset:taps", 1, modes=modes, where={"station": LONELY_STATION})
+    job = site.cluster.submit("dataset:taps", 1, modes=modes, where={"station": LONELY_STATION})
+    job = site.of("analyst").job(job.id)
     seen.append(job.wait(on_status=seen.append))
     assert {(each.nnz, each.shape, each.dropped_rows, each.loss) for each in seen} == {(None,) * 4}
     for read in (job.logs, job.versions, lambda: job.export(tmp_path / "result")):
         with pytest.raises(Forbidden, match="is withheld"):
             read()
+    with pytest.raises(Forbidden, match="is withheld"):
+        on = {"cluster": site.of("analyst"), "out": tmp_path / "result"}
+        elastic_cp.fit("dataset:taps", 1, modes=modes, where={"station": LONELY_STATION}, **on)
     assert not (tmp_path / "result").exists()
+
+
+def test_no_question_gives_the_totals_of_a_few_riders(site, tmp_path):
+    """Neither of a small dataset, nor of a large one's week in which only they rode."""
+    pair = week(1).filter(pc.is_in(week(1)["card"], pa.array(["C000200", "C000201"])))
+    site.cluster.dataset("pair").add(pair, modes=COLUMNS, no_key=True)
+    site.cluster.dataset("lull").add(pa.concat_tables([week(0), pair]), modes=COLUMNS, no_key=True)
+    on, first = {"cluster": site.of("analyst")}, {"until": "2025-03-09"}
+    result = elastic_cp.fit("dataset:lull", 2, modes=TAP_MODES, **first, **on)
+    questions = [
+        partial(elastic_cp.score, result),
+        partial(elastic_cp.changes, result, by="station"),
+        partial(elastic_cp.anomalies, result, by=["station"]),
+        partial(elastic_cp.assign, result, summary=True),
+        partial(elastic_cp.inspect, modes=TAP_MODES),
+        partial(elastic_cp.fit, rank=1, modes=TAP_MODES[1:]),
+    ]
+    for data, period in (("dataset:pair", {}), ("dataset:lull", {"since": "2025-03-10"})):
+        for question in questions:
+            with pytest.raises(Forbidden, match="fewer than 50 riders"):
+                question(data, **period, **on)
+        (job := site.cluster.submit(data, 1, modes=TAP_MODES[1:], **period)).wait()
+        with pytest.raises(Forbidden, match="fewer than 50 riders"):
+            site.of("viewer").job(job.id).export(tmp_path / "result")
+    assert elastic_cp.score(result, "dataset:lull", **first, **on).total == len(week(0))
+
+
+def test_no_filter_may_leave_out_only_a_few_riders(site):
+    """The same fit without it would differ by their trips."""
+    stations = week(0)["station"].unique().to_pylist()
+    others = [own for own in stations if own != LONELY_STATION]
+    table = {"station": stations, "zone": ["far" if own == LONELY_STATION else "near" for own in stations]}
+    for options in (
+        {"where": f"station!={LONELY_STATION}"},
+        {"where": {"station": others}},
+        {"where": ["tapped_at:weekday=mon..fri", f"station!={LONELY_STATION}"]},
+        {"where": "zone=near", "lookup": {"station": table}},
+    ):
+        with pytest.raises(Forbidden, match="leaves out fewer than 10 riders"):
+            site.of("analyst").submit("dataset:taps", 1, modes=TAP_MODES, **options)
+    for where in ("station!=Mill Lane", {"station": stations}):
+        site.of("analyst").submit("dataset:taps", 1, modes=TAP_MODES, where=where).wait()
 
 
 def test_ordinary_filters_and_dates_are_open(site):

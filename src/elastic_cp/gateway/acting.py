@@ -11,14 +11,17 @@ from msgspec.structs import replace
 
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.options import parse_age
+from elastic_cp.gateway.headcounts import Headcounts
+from elastic_cp.gateway.privacy import counts_riders
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_ended
+from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.protocol.jobs.edits import Edit, EndUpload
 from elastic_cp.tensor.input.files import whole_content
-from elastic_cp.tensor.source import InputFile
+from elastic_cp.tensor.source import InputFile, InputOptions
 
 
 def job_id(token: Token, submitted_at: float) -> str:
@@ -28,8 +31,12 @@ def job_id(token: Token, submitted_at: float) -> str:
 
 
 class _ActingControl(Control):
-    def __init__(self, shared: Control, token: Token, ticket: float | None, uploads: str) -> None:
+    def __init__(
+        self, shared: Control, token: Token, ticket: float | None, uploads: str, counts: Headcounts
+    ) -> None:
         vars(self).update(vars(shared))
+        self.counts, self.is_asking = counts, False
+        """Whether its jobs answer a question. A fit's own riders are counted at its export."""
         self._token, self._uploads = token, uploads
         self._tickets = [] if ticket is None else [ticket]
         """Shared with copies, since only a call's first job gets it."""
@@ -52,6 +59,10 @@ class _ActingControl(Control):
             if is_this_calls:  # Its gateway may only be paused, and must find nothing to go on with.
                 await self.delete(record.id)
             self._tickets[0] = math.nextafter(self._tickets[0], math.inf)
+        if not self._token.sees_labels and (dataset := named_by(spec.inputs)):
+            if self.is_asking or not any(map(counts_riders, spec.options.modes or ())):
+                await self.counts.require_many(dataset, spec.options)
+            await self.counts.require_broad_filters(dataset, spec.options)
         files = [replace(file, path=file.path.removeprefix(self._uploads)) for file in uploads]
         return await super().submit(self._as_the_client_named(spec), files, *more, **named)
 
@@ -79,9 +90,22 @@ class ActingCluster(Cluster):
 
     _control: _ActingControl
 
-    def __init__(self, shared: Cluster, token: Token, ticket: float | None, uploads: str) -> None:
+    def __init__(
+        self, shared: Cluster, token: Token, ticket: float | None, uploads: str, counts: Headcounts
+    ) -> None:
         vars(self).update(vars(shared), _filter_labels=shared._filter_labels)
-        self._control, self._token = _ActingControl(shared._control, token, ticket, uploads), token
+        self._control, self._token = _ActingControl(shared._control, token, ticket, uploads, counts), token
+
+    def note_question(self) -> None:
+        self._control.is_asking = True
+
+    def require_many_riders(self, dataset: str, options: InputOptions) -> None:
+        self._run(self._control.counts.require_many(dataset, options))
+
+    def query(self, paths: list[str], options: InputOptions, *more: Any, **named: Any) -> Any:
+        if not self._token.sees_labels and (dataset := named_by(tuple(paths))):
+            self.require_many_riders(dataset, self._with_zone_rules(self._control, options, dataset))
+        return super().query(paths, options, *more, **named)
 
     def note_table(self) -> None:
         """The files that it adds to a dataset were a table in the client's memory."""

@@ -25,6 +25,7 @@ from elastic_cp.client.remote.wire import Call, Event, Failure
 from elastic_cp.errors import Busy, ElasticError, Forbidden, InputError
 from elastic_cp.gateway import rules
 from elastic_cp.gateway.gate import MOST_CALLS, Audit, Gate, SignedOut, Throttled, Unavailable
+from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.gateway.privacy import words_in
 from elastic_cp.gateway.session import Session
 from elastic_cp.protocol.core.datasets import PREFIX
@@ -82,6 +83,7 @@ class Calls:
     def __init__(self, cluster: Cluster, audit: Audit, scratch: Path) -> None:
         self.gate = Gate(cluster.tokens)
         self._cluster, self._audit, self._scratch = cluster, audit, scratch
+        self._counts = Headcounts(cluster._control)
         self._threads = ThreadPoolExecutor(MOST_CALLS, "call")
         self._work_in: dict[Path, Future[Any]] = {}
         self._uploading_bytes = 0
@@ -262,7 +264,7 @@ class Calls:
                     raise InputError(f"an argument of {name} is missing, or of the wrong type") from None
                 raise ElasticError(f"the gateway failed with {type(error).__name__}; see its log") from None
 
-        session = Session(self._cluster, token, name, call, folder, tell)
+        session = Session(self._cluster, self._counts, token, name, call, folder, tell)
         self._work_in[folder] = self._threads.submit(copy_context().run, run)
         running = asyncio.wrap_future(self._work_in[folder])
         try:

@@ -127,12 +127,24 @@ def of_other_dates(token: Token, summary: Summary, dated_by: str | None) -> list
     return [mode for mode in timed if dated_by and summary.made_from(mode)[0].lower() not in allowed]
 
 
+def counts_riders(mode: str) -> bool:
+    return are_riders(mode) and "+" not in mode
+
+
+def riders_of(status: Status) -> list[int]:
+    """By each of its modes of riders."""
+    return [
+        size
+        for mode, size in zip(status.modes or (), status.shape or (), strict=False)
+        if counts_riders(mode)
+    ]
+
+
 def why_withheld(status: Status) -> str | None:
     """Why even the figures of this job may tell of a few riders, if they may."""
     if status.shape is None or status.modes is None:
         return None
-    sizes = zip(status.modes, status.shape, strict=True)
-    if riders := [size for mode, size in sizes if are_riders(mode) and "+" not in mode]:
+    if riders := riders_of(status):
         return f"it has fewer than {LEAST_RIDERS} riders" if min(riders) < LEAST_RIDERS else None
     if all(_column_of(own).rpartition(":")[2] in TIMES and ":" in own for own in status.filters):
         return None

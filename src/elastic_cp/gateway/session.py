@@ -26,11 +26,13 @@ from elastic_cp.client.status import Node, Status
 from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, Forbidden, InputError
 from elastic_cp.gateway import privacy, rules
 from elastic_cp.gateway.acting import ActingCluster, job_id
+from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.gateway.unpacking import Unpacking, parameters_of, typed
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.tensor.input.inspection import Inspection
 from elastic_cp.tensor.labelling.users import HANDFUL
+from elastic_cp.tensor.source import InputOptions
 
 MOST_RIDERS_FETCHED = 1_000_000
 """Of more, a stripped result is made without their rows. It then cannot count each component's members."""
@@ -49,6 +51,7 @@ class Session:
     def __init__(
         self,
         cluster: Cluster,
+        counts: Headcounts,
         token: Token,
         name: str,
         call: wire.Call,
@@ -57,7 +60,7 @@ class Session:
     ) -> None:
         self._token, self._name, self._call, self._folder, self._tell = token, name, call, folder, tell
         self._uploads = str(folder / wire.UPLOADS)
-        self._cluster = ActingCluster(cluster, token, call.ticket, self._uploads)
+        self._cluster = ActingCluster(cluster, token, call.ticket, self._uploads, counts)
         self._is_of_own_files = rules.reads_only_own_files(call.arguments)
         self._is_open = token.sees_labels or self._is_of_own_files
         """Whether its messages may quote the input."""
@@ -72,6 +75,7 @@ class Session:
         kind, _, name = self._name.rpartition(".")
         if not kind:
             getattr(elastic_cp, name)  # Imports it.
+            self._cluster.note_question()
         function = getattr(_CLASSES[kind], name) if kind else FUNCTIONS[name]
         is_operator, declared = self._token.role == "operator", parameters_of(function)
         unpacking = Unpacking(
@@ -176,10 +180,17 @@ class Session:
         status = self._cluster._job(job).status()
         if dataset := self._dataset_of(status.dataset):
             status = replace(status, filters=(*status.filters, *(own.name for own in dataset.options.where)))
-        if not (self._token.sees_labels or self._is_own_input(status)) and (
-            why := privacy.why_withheld(status)
-        ):
+        if self._token.sees_labels or self._is_own_input(status):
+            return status
+        if why := privacy.why_withheld(status):
             raise rules.needs_labels(f"job {job} is withheld, since {why}. It")
+        if dataset and status.shape and not privacy.riders_of(status):
+            period = InputOptions.for_new_job({"since": status.since, "until": status.until})
+            try:
+                self._cluster.require_many_riders(dataset.name, period)
+            except InputError as error:  # Others say that its days have been dropped.
+                if isinstance(error, Forbidden):
+                    raise
         return status
 
     def _whole(

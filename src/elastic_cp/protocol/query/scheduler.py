@@ -129,8 +129,14 @@ class Query:
 
 
 async def run_query(
-    control: Control, patterns: Sequence[str], options: InputOptions, work: Callable[[Query], Awaitable[T]]
+    control: Control,
+    patterns: Sequence[str],
+    options: InputOptions,
+    work: Callable[[Query], Awaitable[T]],
+    *,
+    borrows: bool = True,
 ) -> T:
+    """Work that reads only a few rows as a rule need not borrow, and so waits for no job."""
     name, asked_at, faulty = f"query-{secrets.token_hex(3)}", control.wall_clock(), set[str]()
     kept = defaultdict[Hashable, dict[Hashable, Any]](dict)
 
@@ -155,6 +161,8 @@ async def run_query(
             everyone = {node.address for node in query.alive}
             sources, query.manifests = await first(listing, until_one_is_lost(query, everyone))
             query.sources = sorted(sources, key=lambda source: source.file.path)
+        if not borrows:
+            return await first(work(query), until_one_is_lost(query, query.used))
         borrow = Borrow(name, asked_at, query.sources)
         try:
             while (loan := await control.ask_leader(borrow)) and loan.workers is None:
