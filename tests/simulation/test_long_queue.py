@@ -11,7 +11,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.jobs.messages import HOLD_S
 from tests.simulation import users
-from tests.simulation.scenarios import finished, request, training
+from tests.simulation.scenarios import finished, request, stalled, training
 from tests.simulation.test_full_disks import small_jobs
 from tests.simulation.world import World
 
@@ -31,6 +31,35 @@ def test_the_jobs_far_back_in_a_burst_do_not_look_at_every_change(plant):
 
     small_jobs(6).run(story)
     assert len(looks) < 50 * 50
+
+
+@pytest.mark.parametrize("fault", ["leader", "full disks"])
+def test_a_stall_does_not_make_the_whole_queue_look(fault, plant):
+    """Each look goes through all that are awake, and so kept a new leader from the jobs that it resumes."""
+    looks = Counter()
+
+    @plant(Allocation, "take")
+    def counted(take, allocation, claim):
+        looks[claim.record.id] += 1
+        return take(allocation, claim)
+
+    async def story(world):
+        await users.assembled(world)
+        jobs = [await users.submit(world, exchanges=200, submitter=f"u{at}") for at in range(60)]
+        await asyncio.sleep(5)
+        looks.clear()
+        if fault == "leader":
+            world.leader.kill()
+        else:
+            for place in world.places:
+                place.platter.full = True
+            await stalled(world, jobs[-1], "which is stalled")
+            for place in world.places:
+                place.platter.full = False
+        await asyncio.sleep(10)
+        assert world.records[jobs[-1]].state == "queued" and looks[jobs[-1]] <= 2
+
+    small_jobs(4).run(story)
 
 
 async def watch(control, job, until):

@@ -158,6 +158,10 @@ class Claim:
     """For a share, which a job does once it has looked for its input."""
     why_queued: str | None = None
     is_asleep: bool = False
+    blames: str | None = None
+    """The stalled job that its record says it waits for."""
+    is_to_blame: str | None = None
+    """While it sleeps: the one that a job ahead of it blames."""
     woken: Signal = field(default_factory=Signal)
     denied_bytes: int = 0
     """The most that it wanted on a host when it last lost its share. The next may have other hosts."""
@@ -193,6 +197,11 @@ class Claim:
     @property
     def is_stalled(self) -> bool:
         return self.record.state == "stalled"
+
+    @property
+    def is_queueing(self) -> bool:
+        """It has no stall of its own. A loan has no record that could show another's."""
+        return not self.loan and (not self.is_stalled or self.blames is not None)
 
     @property
     def workers(self) -> set[str]:
@@ -249,7 +258,7 @@ class Allocation:
     def leave(self, claim: Claim) -> None:
         self._line.pop(claim.record.id, None)
         claim.share, claim.waits, claim.why_queued, claim.memory = None, False, None, {}
-        claim.is_asleep = False
+        claim.is_asleep, claim.blames = False, None
         self._freed.notify()
         self._sort_soon()
 
@@ -464,31 +473,35 @@ class Allocation:
         return Loan(share.workers if share else None)
 
     async def until_worth_asking(self, claim: Claim) -> None:
+        """Or until a sleeping job has a stall to show, or to take back."""
         self._sort_soon()
         await self.until_changed()
-        await claim.woken.until(lambda: not claim.is_asleep)
+        await claim.woken.until(lambda: not claim.is_asleep or claim.is_to_blame != claim.blames)
 
     def _sort_soon(self) -> None:
         if self._sorting is None:
             self._sorting = asyncio.get_running_loop().call_later(REST_S_A_JOB * len(self._line), self._sort)
 
     def _sort(self) -> None:
-        """Says which waiting jobs sleep. None does while a running one is stalled, which all must show."""
+        """Says which waiting jobs sleep. If all asked, each change would cost the square of their number."""
         self._sorting, line = None, self._line.values()
         most = sum(node.works for node in self._members.usable())
         served = {each.ticket.party for each in line if each.share}
-        may_sleep = not any(each.share and each.is_stalled for each in line)
-        asking: list[tuple[Claim, str]] = []
+        asking: list[Claim] = []
         for claim in sorted(
             (each for each in line if each.waits and not each.share), key=attrgetter("order")
         ):
-            why = None
-            if may_sleep and len(asking) >= FIRST_IN_LINE and not (claim.loan or claim.is_stalled):
-                why = next((text for each, text in asking if _is_before(each, claim, served, most)), None)
-            if why is None:
-                asking.append((claim, _whose_turn_is_first(claim)))
+            ahead = None
+            if len(asking) >= FIRST_IN_LINE and claim.is_queueing:
+                queueing = (each for each in asking if each.is_queueing)
+                ahead = next((each for each in queueing if _is_before(each, claim, served, most)), None)
+            claim.is_asleep = ahead is not None
+            if ahead:
+                claim.why_queued, claim.is_to_blame = _whose_turn_is_first(ahead), ahead.blames
+            else:
+                asking.append(claim)
+            if not ahead or claim.is_to_blame != claim.blames:
                 claim.woken.notify()
-            claim.is_asleep, claim.why_queued = why is not None, why or claim.why_queued
 
     async def until_changed(self) -> None:
         await first(self._freed.wait(LONGEST_PAUSE_S), self._members.changed.wait())

@@ -152,14 +152,19 @@ class Turn:
         self._cluster.allocation.forget_memory(writer.record.id)
         if writer.record.epoch and writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
             await writer.write(lambda record: replace(record, waited_in=record.epoch))
-        allocation, moved_at = self._cluster.allocation, now()
-        while not (share := await self.take()):
-            await allocation.until_worth_asking(self._claim)
-            if (holder := allocation.stalled_holder(self._claim)) is None:
+        allocation, claim, moved_at = self._cluster.allocation, self._claim, now()
+        share = await self.take()
+        while share is None:
+            await allocation.until_worth_asking(claim)
+            holder = claim.is_to_blame if claim.is_asleep else allocation.stalled_holder(claim)
+            if holder is None:
                 await writer.set_state("queued")
-                moved_at = now()
-            elif now() - moved_at >= claims.QUEUE_STALLS_AFTER_S:
+                claim.blames, moved_at = None, now()
+            elif claim.is_asleep or now() - moved_at >= claims.QUEUE_STALLS_AFTER_S:
+                claim.blames = holder
                 await writer.set_state("stalled", f"waiting for job {holder}, which is stalled")
+            share = None if claim.is_asleep else await self.take()
+        claim.blames = None
         writer.enter(phase)
         return share
 
