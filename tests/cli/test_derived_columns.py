@@ -1,5 +1,7 @@
 """`--lookup` and pairs of columns give the tensor that a table with those columns gives."""
 
+from functools import partial
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -137,6 +139,37 @@ def test_changes_adds_up_a_results_stations_by_district(stored):
     assert table.loc["East", "listed"]
     assert table.loc["East", "change"] == pytest.approx(-0.5, abs=0.05)
     assert not table.loc[["North", "South", "West"], "listed"].any()
+
+
+def test_anomalies_and_expected_add_up_a_results_stations_by_district(stored, tmp_path):
+    folder, cluster = stored
+    rows, modes = written_out(journeys(28)), ["card", "station", TIME, "fare"]
+    result = elastic_cp.fit(folder / "taps.parquet", 3, tmp_path / "r", cluster=cluster, modes=modes)
+    week = rows[rows["time"] >= "2025-03-24"]
+    is_hit = (week["district"] == "East") & (week["time"].dt.day_of_week == 2)
+    hit = week[~(is_hit & (np.arange(len(week)) % 2 == 0))]
+    assert elastic_cp.anomalies(result, week, ["district", "weekday"], lookup=LOOKUP) == []
+    (found,) = elastic_cp.anomalies(result, hit, ["district", "weekday"], lookup=LOOKUP)
+    assert (found.labels, found.observed) == ({"district": "East", "weekday": 2}, is_hit[hit.index].sum())
+    assert found.expected == pytest.approx(is_hit.sum(), rel=0.15)
+    shut = week[(week["district"] != "West") | (week["fare"] != 1)]
+    found = elastic_cp.anomalies(result, shut, ["fare", "district"], lookup=LOOKUP)[0]
+    assert (found.labels, found.observed) == ({"fare": 1, "district": "West"}, 0)
+    hit.drop(columns="district").to_parquet(tmp_path / "hit.parquet")
+    by = "--by", "district,weekday", "--lookup", f"station={folder / 'districts.csv'}"
+    assert "East" in run("anomalies", result.path, tmp_path / "hit.parquet", *by).stdout
+
+    run("expected", result.path, *by, "--beside", tmp_path / "hit.parquet", "--out", tmp_path / "table.csv")
+    table = pd.read_csv(tmp_path / "table.csv").set_index(["district", "weekday"])
+    assert (
+        table["observed"].to_dict() == hit.groupby(["district", hit["time"].dt.day_of_week]).size().to_dict()
+    )
+    stations = elastic_cp.expected(result, ["station"]).to_pandas()
+    districts = stations.groupby(stations["station"].map(DISTRICTS.set_index("name")["district"]))["expected"]
+    assert table.groupby("district")["expected"].sum().to_dict() == pytest.approx(districts.sum().to_dict())
+    for question in (partial(elastic_cp.anomalies, result, hit), partial(elastic_cp.expected, result)):
+        with pytest.raises(InputError, match="has no district for 'Stop 19'"):
+            question(["district"], lookup={"station": DISTRICTS[:-1]})
 
 
 def test_a_first_refresh_stores_the_columns_that_its_modes_are_made_from(stored, tmp_path):

@@ -192,6 +192,14 @@ def test_a_lookup_shows_no_group_of_few_riders(site):
     fit = partial(elastic_cp.fit, "dataset:taps", 2, cluster=site.of("analyst"))
     result = fit(modes=["card", "zone", "tapped_at:hour"], lookup={"station": table}, where="zone!=Z")
     assert result.labels("zone").to_pylist() == ["B", "E", "H", "M", "N"]
+    on = {"lookup": {"station": table}, "cluster": site.of("analyst")}
+    by_station, lonely = fit(modes=TAP_MODES), week(3).filter(pc.field("station") == LONELY_STATION)
+    site.cluster.dataset("busy").add(
+        pa.concat_tables([week(3), *[lonely] * 50]), modes=COLUMNS, no_key=True, equal_rows_are_usual=True
+    )
+    for by in ("zone", "station"):
+        with pytest.warns(elastic_cp.CellsLeftOut, match="labels that the result lacks are withheld"):
+            assert elastic_cp.anomalies(by_station, "dataset:busy", [by], **LAST_WEEK, **on) == []
     with pytest.raises(Forbidden, match="withheld"):
         fit(modes=TAP_MODES, lookup={"station": table}, where="zone=alone")
     table = {

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.machine_removal import forget
@@ -61,7 +62,7 @@ def test_files_in_a_riders_folder_are_known_to_a_later_leader_and_to_forget(monk
     async def story(world):
         gone, others = followers(world)[0], [place.machine for place in followers(world)[1:3]]
         world.input_holders = [[gone.machine], *[others] * 3]
-        job = await users.submit(world)
+        job = await users.submit(world, known_folders=(inputs.top(),))
         while not (bare := await world.control.inputs(world.records[job])):
             await asyncio.sleep(0.001)
         (leader := world.leader).kill()
@@ -70,6 +71,9 @@ def test_files_in_a_riders_folder_are_known_to_a_later_leader_and_to_forget(monk
         assert "R7" not in repr((bare, world.records[job]))
         gone.kill()
         await users.until(world, lambda: gone.id in world.roster.absent)
+        with pytest.raises(InputError, match=r"only m.* had .*holder=R7/day-0\.parquet"):
+            await forget(world.control, gone.machine)
+        await users.update(world, job, lambda record: replace(record, lists=None))  # As an add's go.
         with pytest.raises(InputError, match=r"only m.* had .*holder=\*/day-0\.parquet"):
             await forget(world.control, gone.machine)
         world.input_holders[0] = others

@@ -56,7 +56,7 @@ async def submit(
         seed=world.counts["jobs"],
     )
     spec["smaller_ranks"] = tuple(range(counting.RANK, settings.rank))
-    spec["known_folders"] = world.known_folders([inputs.folder()])
+    spec.setdefault("known_folders", world.known_folders([inputs.folder()]))
     spec = Spec(
         inputs=(inputs.folder(),), options=InputOptions(modes=inputs.MODES), settings=settings, **spec
     )

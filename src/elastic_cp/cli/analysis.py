@@ -28,6 +28,7 @@ def expected(
     multiline: later_input.Multiline = False,
     count_rows: later_input.CountRows = False,
     cluster: Annotated[str | None, Option(help="Have this cluster's nodes read --beside.")] = None,
+    lookup: later_input.Lookup = None,
     as_json: p.Json = False,
 ) -> None:
     """Write what the model expects in each cell of some modes, as if every cell had been observed."""
@@ -48,6 +49,7 @@ def expected(
             multiline=multiline,
             count_rows=count_rows,
             cluster=cluster,
+            lookup=p.files_by_mode("--lookup", lookup) if lookup else None,
         )
     for note in notes:
         say(str(note.message))

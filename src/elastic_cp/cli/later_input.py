@@ -18,3 +18,6 @@ Where = Annotated[
     list[str] | None,
     Option(metavar="COLUMN=LABELS", help="In place of the result's filters. '' applies none."),
 ]
+Lookup = Annotated[
+    list[str] | None, Option(metavar="COLUMN=FILE", help="A table whose other columns --by may then name.")
+]

@@ -166,6 +166,7 @@ def anomalies(
         bool,
         Option("--read-alike", help="The periods have the same kinds of rows, though their filters differ."),
     ] = False,
+    lookup: later_input.Lookup = None,
     as_json: p.Json = False,
 ) -> None:
     """List where INPUT departs from what a result expects, worst first."""
@@ -191,6 +192,7 @@ def anomalies(
             value_is=value_is,
             earlier=earlier or None,
             read_alike=read_alike,
+            lookup=p.files_by_mode("--lookup", lookup) if lookup else None,
         )
     for note in notes:
         say(str(note.message))

@@ -5,13 +5,18 @@ rows only by time and by public columns, and gets nothing of a fit that few ride
 """
 
 import re
+import warnings
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
 from msgspec.structs import replace
 
+from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
 from elastic_cp.client.filters import Condition
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.groups import groupings
+from elastic_cp.client.results.modes import time_of
 from elastic_cp.client.results.privacy import are_riders, has_long_number
 from elastic_cp.client.results.summary import Event, Summary, without_paths
 from elastic_cp.client.status import Status
@@ -191,6 +196,23 @@ def check_by(summary: Summary, by: Sequence[str]) -> None:
         raise needs_labels(f"--by {mode}")
     if len(set(modes) - {"weekday"}) > 1:
         raise needs_labels("--by with more than one mode and `weekday`")
+
+
+def shown_anomalies(
+    found: Sequence[Anomaly], result: ResultFolder, by: Sequence[str], lookup: Any
+) -> list[Anomaly]:
+    """`result` is stripped. A label that it lacks may be one rider's, however busy it has become."""
+    known = {
+        mode: {None, *result.labels(mode).to_pylist()}
+        for mode in by
+        if mode in result.modes and mode not in result.summary.public and not time_of(result, mode)
+    }
+    for name, own in groupings(result, by, lookup).items():
+        known[name] = {None, *own.of(result.labels(own.mode), False)}
+    shown = [own for own in found if all(own.labels[name] in labels for name, labels in known.items())]
+    if len(shown) < len(found):
+        warnings.warn("the anomalies of labels that the result lacks are withheld", CellsLeftOut, 1)
+    return [own for own in shown if max(own.observed, own.expected) >= HANDFUL]
 
 
 def shown_sizes(sizes: pa.Table, omitted: Collection[int]) -> pa.Table:

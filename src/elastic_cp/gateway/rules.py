@@ -66,7 +66,9 @@ RULES = {
     ),
     "changes": Rule("analyst", (*_QUESTION, "by", "lookup", "out"), is_audited=True),
     "score": Rule("analyst", (*_QUESTION, "time_limit"), is_audited=True),
-    "anomalies": Rule("analyst", (*_QUESTION, "by", "baselines"), is_audited=True, reads_uploads_here=True),
+    "anomalies": Rule(
+        "analyst", (*_QUESTION, "by", "baselines", "lookup"), is_audited=True, reads_uploads_here=True
+    ),
     "expected": Rule("analyst", None, is_audited=True, reads_uploads_here=True),
     "assign": Rule("analyst", (*_QUESTION, "summary", "mode"), writes_rows=True, is_audited=True),
     "verify": Rule("analyst", None, is_audited=True),

@@ -11,7 +11,6 @@ import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 import elastic_cp
-from elastic_cp.client.anomalies.findings import Anomaly
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.forwarding import FUNCTIONS
@@ -31,7 +30,6 @@ from elastic_cp.gateway.unpacking import Unpacking, parameters_of, typed
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.tensor.input.inspection import Inspection
-from elastic_cp.tensor.labelling.users import HANDFUL
 from elastic_cp.tensor.source import InputOptions
 
 MOST_RIDERS_FETCHED = 1_000_000
@@ -108,6 +106,9 @@ class Session:
         if self._name == "assign" and not self._token.sees_labels and "data" not in arguments:
             omitted = self._strip(arguments["result"], self._new_folder("result")).summary.omitted_components
             return privacy.shown_sizes(FUNCTIONS[name](**arguments), omitted)
+        if self._name == "anomalies" and not self._is_open:
+            asked = arguments["result"], several(arguments["by"]), arguments.get("lookup")
+            return privacy.shown_anomalies(FUNCTIONS[name](**arguments), *asked)
         if not kind:
             return FUNCTIONS[name](**arguments)
         of = self._call.of
@@ -254,7 +255,7 @@ class Session:
             return value
         match value:
             case list() | tuple():
-                return [shown for each in value if (shown := self._shown(each)) is not None]
+                return list(map(self._shown, value))
             case Status() if not self._is_own_input(value):
                 return privacy.shown_status(self._token, value)
             case Event():
@@ -263,8 +264,6 @@ class Session:
                 return replace(value, data_dir="")
             case Inspection() if not self._is_of_own_files:
                 return replace(value, files=())
-            case Anomaly() if not self._is_of_own_files:
-                return value if max(value.observed, value.expected) >= HANDFUL else None
             case str():
                 return without_paths(value)
         return value

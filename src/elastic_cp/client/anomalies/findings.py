@@ -1,8 +1,9 @@
 """Lays a margin of the input beside the earlier periods', and lists the cells that are far apart."""
 
+import dataclasses
 import functools
 import warnings
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import msgspec
@@ -21,6 +22,7 @@ from elastic_cp.client.changes.verdict import CLOSED
 from elastic_cp.client.changes.weeks import Weeks
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
+from elastic_cp.client.results.groups import Grouping
 from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import Doubts, doubts_of
 from elastic_cp.client.results.withheld import may_be_withheld
@@ -55,6 +57,7 @@ def findings(
     options: InputOptions,
     left_out: Doubts,
     erased: float,
+    grouped: Collection[Grouping] = (),
 ) -> list[Anomaly]:
     """Worst first. `inputs` has the margin of each result's own input, where that could be read.
 
@@ -118,6 +121,14 @@ def findings(
     cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), lost, gained)
     shape, asked_for = [len(axis.labels) for axis in axes], len(asked.modes)
     cells, axes = cells.over(shape, range(asked_for, len(axes))), axes[:asked_for]
+    for grouping in grouped:
+        at = asked.modes.index(grouping.mode)
+        names_of_groups, groups = np.unique(grouping.of(axes[at].texts), return_inverse=True)
+        cells = cells.grouped(shape[:asked_for], at, groups)
+        shape[at], axes[at] = (
+            len(names_of_groups),
+            dataclasses.replace(axes[at], labels=names_of_groups.tolist()),
+        )
     cells = cells if all(own.has_counted_hours for own in earlier) else cells.summed(-1)
     found = judged(asked, cells, shape[:asked_for], is_counted=all(own.is_counted for own in earlier))
 
@@ -142,6 +153,13 @@ def findings(
         anomalies.append(
             Anomaly({name: named[name] for name in asked.by}, observed, usual, float(found.scores[cell]))
         )
+    called = {own.mode: own.name for own in grouped}
+    anomalies = [
+        msgspec.structs.replace(
+            own, labels={called.get(mode, mode): label for mode, label in own.labels.items()}
+        )
+        for own in anomalies
+    ]
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 

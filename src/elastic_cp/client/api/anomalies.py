@@ -3,7 +3,7 @@
 import contextlib
 import math
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import date
 from functools import partial
 from typing import Any, Literal
@@ -23,6 +23,7 @@ from elastic_cp.client.indices import counted_as
 from elastic_cp.client.input_names import DATASET, cluster_of_dataset, dataset_in
 from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.groups import groupings, modes_behind
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
@@ -57,6 +58,7 @@ def anomalies(
     count_rows: bool = False,
     earlier: Any = None,
     read_alike: bool = False,
+    lookup: Mapping[str, Any] | None = None,
 ) -> list[Anomaly]:
     """The cells of the modes in `by` whose counts in `data` are far from the result's, worst first.
 
@@ -70,6 +72,7 @@ def anomalies(
     that only its model could judge.
 
     A result whose rows were chosen otherwise than those of `data` is refused, unless you say `read_alike`.
+    `by` may name a column of a `lookup`, as `fit` takes one, in place of the mode that it groups.
     """
     given = (
         [result, baselines]
@@ -78,7 +81,11 @@ def anomalies(
     )
     results = [each if isinstance(each, ResultFolder) else ResultFolder(each) for each in given]
     result = results[0]
-    asked = question(result, several(by))
+    grouped = groupings(result, several(by), lookup)
+    asked = question(result, modes_behind(several(by), grouped))
+    for own_grouping in grouped.values():
+        if own_grouping.mode not in asked.modes:
+            raise InputError(f"--by {own_grouping.name}: days and hours cannot be grouped")
     for each in results:
         asked.check(each)
     stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where, value_is=value_is)
@@ -125,7 +132,7 @@ def anomalies(
             0.0 if own else _erased_since(each, paths, cluster)
             for each, own in zip(alike, inputs, strict=True)
         )
-        return findings(asked, summed, margin, alike, inputs, options, left_out, erased)
+        return findings(asked, summed, margin, alike, inputs, options, left_out, erased, grouped.values())
 
 
 def _erased_since(result: ResultFolder, paths: list[str], cluster: Cluster | None) -> float:

@@ -20,6 +20,7 @@ from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location, Options, checked, settled
 from elastic_cp.client.results.counts import Counted, counted, ends_of, observed_by
+from elastic_cp.client.results.groups import Grouping, groupings
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld, were_shown, why_hidden
 from elastic_cp.client.results.modes import numbering_of, time_of
 from elastic_cp.client.results.privacy import are_riders
@@ -27,9 +28,6 @@ from elastic_cp.client.results.table_files import check_table_file, write_table_
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY
-from elastic_cp.tensor.input.columns.derived import looked_up
-from elastic_cp.tensor.input.lookups import Lookup, giving
-from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.sums.tables import HOUR
 
 COMPONENT, LISTED = "component", "listed"
@@ -65,10 +63,10 @@ def changes(
     result = result if isinstance(result, Result) else Result(result)
     path = None if out is None else check_table_file(out, LISTED)
     by = result.summary.names.called(by) or by.strip().lower()
-    lookup = None if by in result.modes else _lookup_giving(by, result, options.get("lookup"))
-    if lookup and data is None:
+    grouping = groupings(result, [by], options.get("lookup")).get(by)
+    if grouping and data is None:
         options.pop("lookup", None)
-    mode = (result.summary.names.called(lookup.column) if lookup else None) or by
+    mode = grouping.mode if grouping else by
     if mode not in (*result.modes, COMPONENT, "weekday", "hour"):
         public = [mode for mode in result.modes if not why_hidden(result, mode)]
         raise InputError(f"--by takes {COMPONENT} or one public mode, of {', '.join(public)}")
@@ -110,7 +108,7 @@ def changes(
         raise InputError(f"--{given[0].replace('_', '-')} is for reading INPUT, and none is given")
     found = _counted(result, since, until)
     table = _table(
-        result, by, _by_groups(result, found, mode, lookup, by) if lookup else _compared(result, found, by)
+        result, by, _by_groups(result, found, grouping) if grouping else _compared(result, found, by)
     )
     if path:
         write_table_file(path, [table], LISTED)
@@ -126,20 +124,13 @@ def _ends_just_before(result: Result, since: date | None) -> bool:
     return bool(since and dates and timedelta(0) < since - dates[-1] <= timedelta(DAYS_A_WEEK))
 
 
-def _lookup_giving(by: str, result: Result, given: Any) -> Lookup | None:
-    own = InputOptions.for_new_job(checked(result.rank, Options(lookup=given))).lookup
-    return giving(by, own or result.summary.reading().lookup)
-
-
-def _by_groups(result: Result, found: Counted, mode: str, lookup: Lookup, by: str) -> Comparison:
+def _by_groups(result: Result, found: Counted, grouping: Grouping) -> Comparison:
     """A withheld label counts for no group, or the others' figures would give its own away."""
-    if mode not in found.modes:
-        raise CannotTell(f"the result has no sums by {mode}; fit with --modes that have {by}")
+    if (mode := grouping.mode) not in found.modes:
+        raise CannotTell(f"the result has no sums by {mode}; fit with --modes that have {grouping.name}")
     labels = found.sides.sums.labels[mode].as_text().to_arrow()
     is_shown = were_shown(result, mode, labels)
-    groups = np.array(looked_up(lookup, by, labels, result.summary.reading()).to_pylist())
-    for at in np.flatnonzero(is_shown & (groups == "")):
-        raise InputError(lookup.lacking(labels[at].as_py(), by))
+    groups = grouping.of(labels, is_shown)
     for note in () if is_shown.all() else notes_on_withheld(result, set(result.modes) - {mode}):
         warnings.warn(f"the table leaves out {note}", stacklevel=3)
     return found.grouped(mode, np.where(is_shown, groups, "").tolist())

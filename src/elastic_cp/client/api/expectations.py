@@ -2,7 +2,7 @@
 
 import math
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import date
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,6 +19,7 @@ from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
+from elastic_cp.client.results.groups import Grouping, groupings, modes_behind
 from elastic_cp.client.results.imputed_shares import Filling
 from elastic_cp.client.results.modes import (
     has_the_dates,
@@ -76,18 +77,22 @@ def expected(
     multiline: bool = False,
     count_rows: bool = False,
     cluster: Cluster | Location | None = None,
+    lookup: Mapping[str, Any] | None = None,
 ) -> "pa.Table | Path":
     """The model's mean summed over the modes that `by` does not name, in the column `expected`.
 
     With `out`, a .csv or .parquet file, the table is written a part at a time, and the path is returned.
     `per_week` gives one average week of the result's period. `beside` is input in any form that `fit` takes,
     whose sums become the column `observed`. The arguments after it are for that input, as in `anomalies`.
+    So is `lookup`, whose columns `by` may name.
     """
     result, names = result if isinstance(result, ResultFolder) else ResultFolder(result), several(by)
     if result.summary.omitted_components:
         raise InputError(f"{result.location} lacks components that strip left out; use the whole result")
     _refuse_if_shrunk(result)
     names = [result.summary.names.called(name) or name.strip() for name in names]
+    asked, grouped = names, groupings(result, names, lookup)
+    names = modes_behind(asked, grouped)
     axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
     modes, observed = [axis.mode for axis in axes], None
     doubts, weekdays = (
@@ -123,7 +128,10 @@ def expected(
         for table in _tables(result, axes, sums, scale, observed, doubts, weekdays)
     )
     sizes = [result.shape[result.mode_index(mode)] for mode in modes]
-    if math.prod(sizes) <= MOST_CELLS and max(sizes) <= MOST_SORTED:
+    if grouped:
+        check_size(sizes)
+        tables = (_by_groups(each, asked, grouped.values()) for each in [pa.concat_tables(tables)])
+    elif math.prod(sizes) <= MOST_CELLS and max(sizes) <= MOST_SORTED:
         tables = (
             each.sort_by([(name, "ascending") for name in names]) for each in [pa.concat_tables(tables)]
         )
@@ -131,6 +139,18 @@ def expected(
         return pa.concat_tables(tables)
     write_table_file(path, tables, EXPECTED)
     return path
+
+
+def _by_groups(table: pa.Table, by: Sequence[str], grouped: Iterable[Grouping]) -> pa.Table:
+    """A group is left empty only if all its labels are."""
+    for own in grouped:
+        labels = table[own.mode].combine_chunks().dictionary_encode()
+        groups = pa.array(own.of(labels.dictionary).tolist(), pa.string()).take(labels.indices)
+        table = table.set_column(table.column_names.index(own.mode), own.name, groups)
+    figures = table.column_names[len(by) :]
+    sums = table.group_by(by, use_threads=False).aggregate([(name, "sum") for name in figures])
+    sums = sums.select([*by, *(f"{name}_sum" for name in figures)]).rename_columns([*by, *figures])
+    return sums.sort_by([(name, "ascending") for name in by])
 
 
 def _refuse_if_shrunk(result: ResultFolder) -> None:

@@ -79,6 +79,25 @@ class Weeks:
         summed = replace(self.shaped(apart).summed(axes), worth=worth)
         return summed.shaped(lambda cells: cells.reshape(len(cells), -1, *cells.shape[-2:]))
 
+    def grouped(self, shape: Sequence[int], mode: int, groups: Array) -> "Weeks":
+        """As `over`, but within each group of this mode's labels. The groups are numbered from 0."""
+        cells, parts = np.arange(self.sums.shape[1]).reshape(shape), list[Weeks]()
+        whole = self.shaped(lambda own: np.broadcast_to(own, (len(own), cells.size, *own.shape[2:])))
+        for group in range(groups.max() + 1):
+            rows = (members := cells.compress(groups == group, mode)).ravel()
+            worth = None if self.worth is None else self.worth[rows]
+            part = replace(whole, sums=whole.sums[:, rows], exposure=whole.exposure[:, rows], worth=worth)
+            parts.append(part.over(members.shape, [mode]))
+        others = [size for at, size in enumerate(shape) if at != mode]
+
+        def joined(arrays: Sequence[Array]) -> Array:
+            apart = [own.reshape(len(own), *others, *own.shape[2:]) for own in arrays]
+            return np.stack(apart, mode + 1).reshape(len(arrays[0]), -1, *arrays[0].shape[2:])
+
+        worths = [own.worth[None] for own in parts if own.worth is not None]
+        sums, exposure = joined([own.sums for own in parts]), joined([own.exposure for own in parts])
+        return replace(self, sums=sums, exposure=exposure, worth=joined(worths)[0] if worths else None)
+
 
 class Layout(NamedTuple):
     labels: list[Any]
