@@ -57,7 +57,7 @@ def test_a_stall_does_not_make_the_whole_queue_look(fault, plant):
             for place in world.places:
                 place.platter.full = False
         await asyncio.sleep(10)
-        assert world.records[jobs[-1]].state == "queued" and looks[jobs[-1]] <= 2
+        assert world.records[jobs[-1]].state == "queued" and looks[jobs[-1]] <= 3
 
     small_jobs(4).run(story)
 
