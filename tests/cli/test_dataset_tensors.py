@@ -101,7 +101,7 @@ def test_the_uploads_of_a_failed_add_leave_the_disks(cluster, tmp_path):
     bad = save(tmp_path / "unwanted.csv", {"card": ["a", ""], "station": ["S", "T"]})
     with pytest.raises(InputError, match="the label is empty"):
         cluster.dataset("unborn").add(bad, upload=True, on_status=(seen := []).append)
-    eventually(lambda: not list(tmp_path.parent.glob("cluster*/nodes/*/files/*/upload/*unwanted.csv")))
+    eventually(lambda: not list(tmp_path.parent.glob(f"cluster*/nodes/*/files/{seen[0].job}/upload/*")))
     with pytest.raises(InputError, match="repeat the command"):
         cluster.job(seen[-1].job).restart()
 

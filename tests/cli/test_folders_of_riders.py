@@ -6,6 +6,7 @@ import pytest
 
 from elastic_cp import Cluster, InputError, erase
 from tests.cli.searching import places_of
+from tests.cluster.waiting import eventually
 from tests.tensor.reading_support import save
 
 CARDS = [f"CARD-{number:02}-X" for number in range(12)]
@@ -75,7 +76,8 @@ def test_no_name_of_a_file_or_a_plain_folder_reaches_the_ledger_or_a_log(tmp_pat
                 dataset.add(bad, upload=upload)
             job = cluster.submit(paths, 1, modes=["card", "station", "time:hour"], upload=upload)
             job.wait()
-            assert job.status().inputs == cluster.jobs()[-1].inputs == tuple(map(str, paths))
+            for status in (job.status, cluster.job(job.id).status, lambda: cluster.jobs()[-1]):
+                eventually(lambda status=status: status().inputs == tuple(map(str, paths)))
             assert {own.path for own in job.export(tmp_path / "result").summary.inputs} == {*map(str, paths)}
         finally:
             cluster.down()

@@ -141,7 +141,9 @@ def test_the_weekly_job_can_have_a_block_for_each_core(site):
 def test_the_roster_and_files_with_their_own_time_on_each_machine_fit(config, site):  # noqa: F811
     roster = Roster({member.id: member for member in site.members})
     sources = [Source(site.file(n), {name: site.time() for name in site.machines[1:]}) for n in range(FILES)]
-    record, inputs = JobRecord(id="files", submitted_at=0.0, spec=None), Inputs(tuple(sources), SCHEMA)
+    known = tuple(own.file.path for own in sources)  # So that the ledger gets each path whole.
+    spec = Spec(inputs=(), options=InputOptions(), settings=Settings(rank=2), known_folders=known)
+    record, inputs = JobRecord(id="files", submitted_at=0.0, spec=spec), Inputs(tuple(sources), SCHEMA)
 
     async def work(ledger):
         await Registry(ledger, 120).create_job(record)

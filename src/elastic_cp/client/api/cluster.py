@@ -287,7 +287,9 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         spec = msgspec.structs.replace(
             spec, submitter=spec.submitter or _user(), add=add, known_folders=known
         )
-        return self._job(self._run(control.submit(spec, uploads, rows, sums)))
+        job = self._job(self._run(control.submit(spec, uploads, rows, sums)))
+        job._paths = spec.inputs
+        return job
 
     def _known_folders(self, control: Control) -> tuple[str, ...]:
         if self.config.data_folders is None:

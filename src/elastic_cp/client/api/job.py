@@ -24,7 +24,7 @@ from elastic_cp.client.wording import duration
 from elastic_cp.errors import STALL_TIMEOUT_S, InputError, Stalled
 from elastic_cp.protocol.access import job_trace, sights
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.access.label_files import with_quotes
+from elastic_cp.protocol.access.label_files import QUOTES_TIMEOUT_S, with_quotes
 from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.ports import LedgerUnavailable
 from elastic_cp.protocol.core.records import JobRecord
@@ -41,6 +41,8 @@ class Job:
     """Whether `finish` got as far as the export."""
     _lookup: tuple[float, float] | None = None
     """When `Cluster.job` began and ended, by the loop's clock."""
+    _paths: tuple[str, ...] = ()
+    """Those of its input, once they are known. The ledger may have them only in part."""
 
     def __init__(self, id: str, cluster: object, control: Control, bridge: Bridge) -> None:
         self.id = id
@@ -54,10 +56,10 @@ class Job:
 
     def status(self) -> Status:
         record, status = self._run(look_at(self._control, self.id, lookup=self._lookup))
-        if status.state == "stalled" or not any("*" in path for path in status.inputs):
-            return status
-        self._run((filed := FilterLabels(self._control)).read([record]))
-        return msgspec.structs.replace(status, inputs=filed.put_in(status, record).inputs)
+        if not self._paths and status.state != "stalled" and any("*" in path for path in status.inputs):
+            self._run((filed := FilterLabels(self._control, QUOTES_TIMEOUT_S)).read([record]))
+            self._paths = filed.paths_of(record)
+        return msgspec.structs.replace(status, inputs=self._paths or status.inputs)
 
     def versions(self) -> list[SavedVersion]:
         """Oldest first. Only the latest ones can still be exported."""

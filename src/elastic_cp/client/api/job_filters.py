@@ -20,6 +20,7 @@ from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.source import Filter
 
 READS_AT_ONCE = 16
+_NOTHING = label_files.JobLists()
 
 
 def shown_filters(record: JobRecord, whole: tuple[Filter, ...] | None = None) -> tuple[str, ...]:
@@ -33,8 +34,8 @@ def shown_filters(record: JobRecord, whole: tuple[Filter, ...] | None = None) ->
 class FilterLabels:
     """Reads the paths, and the labels that may be shown, from the jobs' files, once for each job."""
 
-    def __init__(self, control: Control) -> None:
-        self._control = control
+    def __init__(self, control: Control, timeout_s: float = ASK_TIMEOUT_S) -> None:
+        self._control, self._timeout_s = control, timeout_s
         self._read: dict[str, label_files.JobLists] = {}
         """By the file's folder."""
 
@@ -44,20 +45,26 @@ class FilterLabels:
         self._read = {path: own for path, own in self._read.items() if path in folders}
         if unread := [folder for path, folder in reversed(folders.items()) if path not in self._read]:
             with contextlib.suppress(TimeoutError, LedgerUnavailable):
-                async with distance.timeout(ASK_TIMEOUT_S):
+                async with distance.timeout(self._timeout_s):
                     alive = await self._control.alive()
                     await few_at_a_time((self._read_one(alive, own) for own in unread), READS_AT_ONCE)
 
     def put_in(self, status: Status, record: JobRecord) -> Status:
-        if (own := self._read.get(record.lists.path) if record.lists else None) is None:
-            return status
-        filters = shown_filters(record, own.options.where)
-        return replace(status, filters=filters, inputs=own.patterns or status.inputs)
+        own = self._of(record)
+        return replace(
+            status, filters=shown_filters(record, own.options.where), inputs=own.patterns or status.inputs
+        )
+
+    def paths_of(self, record: JobRecord) -> tuple[str, ...]:
+        return self._of(record).patterns
+
+    def _of(self, record: JobRecord) -> label_files.JobLists:
+        return self._read.get(record.lists.path if record.lists else "", _NOTHING)
 
     async def _read_one(self, alive: list[Member], folder: Folder) -> None:
         name, stored = folder.name(0), folder.files[0]
         if (
-            data := await small_files.read(self._control.network, alive, name, stored, ASK_TIMEOUT_S)
+            data := await small_files.read(self._control.network, alive, name, stored, self._timeout_s)
         ) is not None:
             whole = label_files.unpack(data, label_files.JobLists)
             shown = label_files.Lists(tuple(replace(own, listed=None) for own in whole.options.where))
