@@ -30,7 +30,10 @@ Reports and changes could have gone to the gateway. They run on the client, so t
 - **A derived column can pass for another.** `station+card` counts as a riders' mode, so one rider with ten stations would be ten riders. A lookup to a column named `hour`, or to the names of weekdays, would show a station of one rider. Both are refused.
 - **A leak that a second tester found.** Dates could be public if their column dated the fit. But a fit is dated by whatever dates it has, so `born:date` showed each birthday, with that one rider's sums. Now only the dataset's own dated column counts.
 - **Messages.** The ledger's summary, "the input was refused", would leave an analyst with a typo helpless. A list of safe messages would rot. So quoted texts, paths and words with digits are masked, and only the submitter gets even that. The options that make messages quote riders are refused before.
-- **Not solved: differences.** A fit with `station!=X` beside one without shows X's counts, however few its riders. Noise or an audit of all queries would close that, and neither was tried.
+- **Questions counted nobody.** Only a fit's export looked at its riders. `score`, `changes`, `anomalies`, `assign`, `inspect` and fits without a riders' mode answered for a dataset, or a week, of two riders. Each has its own way to the rows, but all pass `submit` or `query`, so the gateway counts there. It reads a sample that grows until it has enough riders, and keeps the count for that version of the dataset.
+- **A filter's complement.** `station!=X` beside no filter showed the trips of X's one rider. The layout's count of a filter's labels would have missed the same filter as a list of all other stations, or through a lookup. So the gateway turns each filter round, and counts who is left.
+- **An anomaly named a station of one rider,** once that rider had made it too busy to pass for a withheld one. A test of anomalies by a lookup found it. Only labels that the stripped result has are shown now, so an analyst sees a new station a week later.
+- **A limit: differences of broad answers.** A lookup that puts X with a busy station, beside one that does not, still gives X's counts. So do fits before and after an erasure. No rule on single questions prevents that. An audit of all questions would have to be shared by all gateways and tokens, and could not take back a result from before an erasure. Noise would end the exact totals. Neither was built.
 
 ## Losing nothing
 

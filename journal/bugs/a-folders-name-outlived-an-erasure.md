@@ -13,6 +13,6 @@ Cases: none
 
 **Other options.** Refusing such folders would refuse ordinary input, and comes too late for the patterns that a client submits. Filing only the private column's folders fails since the list is fixed before the survey finds that column. A hash in the ledger could be tried against ids.
 
-**Limits.** A file that is itself named `C123.parquet` cannot be told from any other. A drop leaves a dataset's paths as they are.
+**Limits.** Other names were [hidden later](a-files-name-outlived-an-erasure.md). A drop leaves a dataset's paths as they are.
 
-**Tests.** `tests/cli/test_folders_of_riders.py` and `tests/tensor/test_path_labels.py`.
+**Tests.** `tests/cli/test_folders_of_riders.py` and `tests/cluster/test_bare_paths.py`.
