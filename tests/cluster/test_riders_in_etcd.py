@@ -3,6 +3,7 @@
 import contextlib
 import re
 import zlib
+from pathlib import Path
 
 import pytest
 
@@ -20,7 +21,8 @@ MODES, CARD, OTHER = ["card", "operator", "time"], "CARD-7-X", "CARD-8-X"
 
 @pytest.fixture(scope="module")
 def machines(tmp_path_factory):
-    with Machines(tmp_path_factory.mktemp("machines"), count=2, ledgers=1) as own:
+    data = tmp_path_factory.mktemp("data")
+    with Machines(tmp_path_factory.mktemp("machines"), count=2, ledgers=1, data_folders=[data]) as own:
         yield own
 
 
@@ -72,7 +74,7 @@ def test_the_riders_of_an_adds_filter_never_reach_etcd(machines, dataset, tmp_pa
     assert list(map(str, whole.options.where)) == ["card!=...", "operator=Tram"]
     assert dataset.add(path, where=where).files_passed_over == 1
     written = ever_written(machines.path.parent)
-    assert str(path).encode() in written and CARD.encode() not in written
+    assert b"/*/taps.csv" in written and CARD.encode() not in written
 
 
 def test_the_rider_of_a_deleted_fits_filter_leaves_etcd(machines, dataset, tmp_path):
@@ -111,9 +113,11 @@ def name_riders_in_every_way(cluster, folder):
         lists = {"leave_out": {"card": [rider(number + 1)]}, "unknown": dark(number + 2, 77)}
         return {"where": f"card!={rider(number)}", **lists}
 
-    torn = taps(folder, "torn.csv", cards="RIDER-{}-Q", time=["2025-03-03 08:00:07"] * 11 + [rider(99)])
+    torn = taps(
+        folder, f"{rider(8)}.csv", cards="RIDER-{}-Q", time=["2025-03-03 08:00:07"] * 11 + [rider(99)]
+    )
     for command in (dataset.add, lambda *data, **options: cluster.submit(*data, 1, **options).wait()):
-        with pytest.raises(InputError, match=rf"torn.csv, line 13.*{rider(99)}"):
+        with pytest.raises(InputError, match=rf"{rider(8)}.csv, line 13.*{rider(99)}"):
             command(torn, modes=["card", "operator", "time:hour"])
         with pytest.raises(InputError, match=f"no row has the card '{rider(88)}'"):
             command(path, modes=["card", "operator", "time:hour"], where=f"card!={rider(88)}")
@@ -133,7 +137,7 @@ def test_no_byte_of_a_ledger_or_a_log_names_a_rider(cluster_and_folder, tmp_path
     cluster, folder = cluster_and_folder
     needles = name_riders_in_every_way(cluster, tmp_path)
     written = ever_written(folder)
-    assert b"leave_out" in written and b"torn.csv, line 13" in written
+    assert b"leave_out" in written and b"/*.csv, line 13" in written
     assert [each for each in needles if each in written] == []
     assert not re.search(b"\xa6(packed|listed)[\xa6-\xbf\xd9-\xdb]", written), (
         "a list that is longer than `filed`"
@@ -144,8 +148,8 @@ def test_no_byte_of_a_ledger_or_a_log_names_a_rider(cluster_and_folder, tmp_path
     eventually(lambda: not places_of(needles, folder))
 
 
-def test_a_job_that_names_no_label_has_no_file_for_them(machines, dataset, tmp_path):
-    added = dataset.add(taps(tmp_path), modes=MODES)
+def test_a_job_that_names_no_label_has_no_file_for_them(machines, dataset):
+    added = dataset.add(taps(Path(machines.config.data_folders[0])), modes=MODES)
     with Cluster(machines.path) as cluster:
         (job := cluster.submit(dataset, 1)).wait()
         records = [job._record(), cluster.job(added.job)._record()]

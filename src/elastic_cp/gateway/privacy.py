@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
 from elastic_cp.client.filters import Condition
+from elastic_cp.client.groups import groupings
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.groups import groupings
 from elastic_cp.client.results.modes import time_of
 from elastic_cp.client.results.privacy import are_riders, has_long_number
 from elastic_cp.client.results.summary import Event, Summary, without_paths

@@ -20,9 +20,9 @@ from elastic_cp.client.anomalies.stored import stored
 from elastic_cp.client.anomalies.units import common_unit, label_worths, require_like_unit, require_like_value
 from elastic_cp.client.changes.verdict import CLOSED
 from elastic_cp.client.changes.weeks import Weeks
+from elastic_cp.client.groups import Grouping
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
-from elastic_cp.client.results.groups import Grouping
 from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import Doubts, doubts_of
 from elastic_cp.client.results.withheld import may_be_withheld

@@ -17,10 +17,10 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.changes.comparison import Comparison, compare
 from elastic_cp.client.changes.period import CannotTell
+from elastic_cp.client.groups import Grouping, groupings
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.options import Location, Options, checked, settled
 from elastic_cp.client.results.counts import Counted, counted, ends_of, observed_by
-from elastic_cp.client.results.groups import Grouping, groupings
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld, were_shown, why_hidden
 from elastic_cp.client.results.modes import numbering_of, time_of
 from elastic_cp.client.results.privacy import are_riders

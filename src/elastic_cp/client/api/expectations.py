@@ -14,12 +14,12 @@ from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.margins import later_reading, margin_of
+from elastic_cp.client.groups import Grouping, groupings, modes_behind
 from elastic_cp.client.indices import counted_as
 from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
-from elastic_cp.client.results.groups import Grouping, groupings, modes_behind
 from elastic_cp.client.results.imputed_shares import Filling
 from elastic_cp.client.results.modes import (
     has_the_dates,
