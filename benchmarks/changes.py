@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
-from elastic_cp.client.changes.comparison import Comparison, compare
+from elastic_cp.client.changes.comparison import Comparison, compare, tail_of_cards
 from elastic_cp.client.changes.period import Counts, Period
 from elastic_cp.model.block import Block
 from elastic_cp.synthetic.lines import Lines
@@ -131,6 +131,7 @@ def both_tables(
     cells: np.ndarray,
     squares: np.ndarray | None = None,
     busiest: Busiest | None = None,
+    lacks_cards: bool = False,
     **period: datetime.date,
 ) -> list[Comparison]:
     """By the first axis and by the second, which has fewer labels."""
@@ -146,8 +147,9 @@ def both_tables(
             )
             for own, axis in ((first, "station"), (second, "fare"))
         )
-    finer = compare(first, tables=TABLES, **period)
-    return [finer, compare(second, tables=TABLES, finer=lambda: finer, **period)]
+    tail = tail_of_cards(first, **period) if lacks_cards else 1.0
+    finer = compare(first, tables=TABLES, tail=tail, **period)
+    return [finer, compare(second, tables=TABLES, finer=lambda: finer, tail=tail, **period)]
 
 
 def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
@@ -159,9 +161,9 @@ def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
     return tally
 
 
-def riders(kind: type[Week], earlier: int, seed: int, trials: int) -> Tally:
+def riders(kind: type[Week], earlier: int, seed: int, trials: int) -> str:
     """Weeks of `generate`, in which a tenth of the riders is replaced. They are slow, so fewer are tried."""
-    tally = Tally()
+    tally, without = Tally(), Tally()
     for trial in range(trials // 4):
         cells, rows = np.zeros((60, 10, 7 * earlier + 7)), []
         for number in range(earlier + 1):
@@ -171,7 +173,8 @@ def riders(kind: type[Week], earlier: int, seed: int, trials: int) -> Tally:
                 np.add.at(cells, (taps["station"], taps["fare"], 7 * number + day), taps["count"])
                 rows.append([taps[name] for name in ("rider", "station", "fare", "count")])
         tally.unchanged(*both_tables(cells, busiest=busiest_of(*np.concatenate(rows, axis=1), cells.shape)))
-    return tally
+        without.unchanged(*both_tables(cells, lacks_cards=True))
+    return f"{tally}. Without a mode of cards: {without}"
 
 
 def busiest_of(
@@ -227,7 +230,7 @@ def moved(cells: np.ndarray, earlier: int, change: float, seed: int, trials: int
     return tally
 
 
-def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], Tally]]]:
+def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], object]]]:
     if kind == "generated":
         for name, feed in FEEDS.items():
             yield from ((f"{name}, {weeks} earlier", partial(generated, feed, weeks)) for weeks in (7, 2, 1))

@@ -195,9 +195,12 @@ def lines(cluster: Cluster, seed: int, trials: int, tallies: Tallies) -> None:
             one, other = (Path(folder, str(week)) for week in range(2))
             for week, own in enumerate((one, other)):
                 generate(own, (2000, 20_000)[trial % 2], 60, kind="lines", seed=seed + trial, week=week)
-            found = counted(fit(other, warm_start=fit(one, 8, cluster=cluster), cluster=cluster))
-        tables = [found.compared(by) for by in (*found.modes, "component")]
-        tallies["lines, one earlier week"].unchanged(*tables)
+            for name, modes in (("lines", None), ("lines without cards", ["station", "hour", "fare"])):
+                first = fit(one, 8, modes=modes, cluster=cluster)
+                result = fit(other, warm_start=first, cluster=cluster)
+                tables = list(map((found := counted(result)).compared, (*found.modes, "component")))
+                more = result.summary.changed_components or result.summary.unexplained
+                tallies[f"{name}, one earlier week"].unchanged(*tables, more=bool(more))
 
 
 def real_weeks(folder: Path, random: np.random.Generator) -> Iterator[tuple[str, pd.DataFrame, list[str]]]:

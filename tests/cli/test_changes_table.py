@@ -1,12 +1,15 @@
 """`changes`: the newest week's observed counts against the weeks before, as a table."""
 
+import re
+
 import numpy as np
 import pandas as pd
 import pytest
 
 from elastic_cp import InputError, changes, fit
-from tests.cli.alike_weeks import MODES, Outage, at, period, week
+from tests.cli.alike_weeks import MODES, STATIONS, Outage, at, period, week
 from tests.cli.running import run, run_json
+from tests.client.test_report import what_changed
 
 COLUMNS = ["label", "before", "after", "change", "low", "high", "listed"]
 BUSIEST = "Stop 00"
@@ -99,6 +102,36 @@ def test_a_busy_card_is_known_by_its_stations_although_it_has_all_labels_of_a_lo
     taps = pd.concat([taps, taps.sample(4000, random_state=0).assign(card="X", station="Stop 04")])
     result = fit(taps, 1, modes=["card", "station", "slot"], cluster=cluster, allow_overlap=True)
     assert result.sums("own").busiest["station"] == {"Stop 04": 4000}
+
+
+@pytest.mark.parametrize("weeks", [2, 6])
+def test_busy_cards_that_the_modes_leave_out_are_not_listed_and_a_closure_beside_them_is(cluster, weeks):
+    def with_cards(number):
+        """Each stays for one week. A few are at most stations, and one has far more."""
+        taps, random = week(number), np.random.default_rng(number)
+        sizes = random.integers(400, size=len(STATIONS)) + 2000 * (np.arange(len(STATIONS)) == 8 + number)
+        cards = [
+            taps.sample(size, random_state=random).assign(card=f"X{number}{station}", station=station)
+            for size, station in zip(sizes, STATIONS, strict=True)
+        ]
+        return pd.concat([taps, *cards]).rename(columns={"card": "cardID"})
+
+    taps = pd.concat(map(with_cards, range(weeks)))
+    taps = taps[(taps.station != "Stop 03") | (taps.time < at(7 * weeks - 7))]
+    result = fit(taps, 3, modes=MODES[1:], public=["station"], cluster=cluster, allow_overlap=True)
+    with pytest.warns(UserWarning, match="cannot tell.*add cardid to --modes"):
+        assert listed(changes(result, by="station")) == {"Stop 03": -1}
+    assert "add cardid to --modes" in what_changed(result)
+
+
+def test_the_smallest_change_that_can_be_told_is_given(cluster):
+    before, after = week(0), week(1)
+    result = fit(pd.concat([before, after]), 3, modes=MODES, cluster=cluster)
+    least = int(re.search(r"under about (\d+)%", run("changes", result.path, "--by", "station").stderr)[1])
+    assert f"{least}% for stations" in what_changed(result)
+    for times, found in ((0.6, set()), (1.4, {BUSIEST})):
+        rows = pd.concat([before, thinned(after, after.station == BUSIEST, times * least / 100)])
+        assert listed(changes(fit(rows, 3, modes=MODES, cluster=cluster), by="station")).keys() == found
 
 
 def test_a_card_that_stands_for_many_riders_hides_no_change(cluster):

@@ -82,3 +82,16 @@ def test_days_that_cannot_stand_for_the_period_are_refused(cluster, taps, statio
     data = (outage := WEEKEND._replace(station=station)).taken_from(between(taps, 0, days))
     with pytest.raises(InputError, match=f"{cause}.*time:hour-of-week"):
         fit(data, 1, cluster=cluster, modes=HOURLY, unknown=outage.listed)
+
+
+@pytest.mark.parametrize(("station", "dark_day"), [("Stop 00", 19), ("Stop 01", 19), ("Stop 00", 2)])
+def test_a_period_of_broken_weeks_is_refused_with_words_that_give_the_true_level(
+    cluster, taps, station, dark_day
+):
+    """Twenty days end on a Saturday. Levels from the other weeks were up to 7% off."""
+    taps, outage = between(taps, 0, 20), Outage(station, at(dark_day), at(dark_day + 1))
+    asked = {"data": outage.taken_from(taps), "cluster": cluster, "unknown": outage.listed, **period(0, 20)}
+    with pytest.raises(InputError, match=r"unlike the period's.*add time:weekday"):
+        fit(rank=3, modes=HOURLY, **asked)
+    result = fit(rank=6, modes=[*HOURLY, "time:weekday"], **asked)
+    assert level(result, station) == pytest.approx((taps.station == station).sum(), rel=0.02)

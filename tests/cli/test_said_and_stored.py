@@ -228,9 +228,11 @@ def test_a_datasets_filter_keeps_its_days_in_a_fit_with_others(cluster, tmp_path
     dataset.add(path, modes=STORED, day_starts=stored, where="time:hour-of-week!=20..30")
     listed = outages({"station": "Stop 00", "end": str(at(1, 12)), "weight": 0.5})
     modes = ["card", "station", "time:hour"]
-    result = fit(dataset, 1, cluster=cluster, modes=modes, day_starts=fitted, unknown=listed)
+    result = fit(dataset, 1, cluster=cluster, modes=modes, day_starts=fitted, unknown=listed, **period(0, 14))
     assert verify(result, path).agrees and verify(result, dataset, cluster=cluster).agrees
-    assert fit(path, warm_start=result, cluster=cluster).summary.total == result.summary.total
+    assert (
+        fit(path, warm_start=result, cluster=cluster, **period(0, 14)).summary.total == result.summary.total
+    )
 
 
 def test_a_header_may_have_another_order_than_the_modes(feed, cluster, tmp_path):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.client.changes.comparison import compare
+from elastic_cp.client.changes.comparison import compare, tail_of_cards
 from elastic_cp.client.changes.period import CannotTell, Counts, Period
 from elastic_cp.client.changes.variation import pooled
 
@@ -114,7 +114,7 @@ def test_only_what_both_sides_observed_is_compared():
 
 def test_a_closed_sunday_is_left_out_of_every_week():
     sums = sums_of(STATIONS, 3)
-    found = compare(with_period(counts_of(sums[:, :-1]), closed=(day(20),)))
+    found = compare(counts_of(sums[:, :-1]), until=day(20))
     assert found.after_dates == tuple(map(day, range(14, 20))) and day(6) not in found.before_dates
     assert not (listed(found) or found.total.listed)
 
@@ -196,6 +196,42 @@ def test_what_one_busy_card_can_have_made_is_not_listed(weeks):
     plain, found = compare(counts_of(sums)), compare(counts_of(sums, busiest=busiest, busiest_card=63_000))
     assert listed(plain) == {5, 6, 7} and plain.total.listed
     assert listed(found) == {7} and not found.total.listed
+
+
+def with_lumps(weeks, seed):
+    """Cards of a Pareto size come and go each week."""
+    random, sizes = np.random.default_rng(seed), 20_000 / np.arange(1, 61) ** 0.7
+    cards = random.pareto(2, (weeks, 200)) * random.choice([-150, 150], (weeks, 200))
+    places = random.choice(60, cards.shape, p=sizes / sizes.sum())
+    moves = np.cumsum([np.bincount(*own, 60) for own in zip(places, cards, strict=True)], axis=0).T
+    levels = sizes[:, None] + moves - moves.min(axis=1, keepdims=True)
+    return random.poisson(levels[..., None] * SHAPE).reshape(60, -1).astype(float)
+
+
+@pytest.mark.parametrize("weeks", [2, 3, 8])
+def test_busy_cards_that_nobody_has_counted_are_seldom_listed(weeks):
+    feeds = [counts_of(with_lumps(weeks, seed)) for seed in range(80)]
+    assert sum(compare(own, tables=6).listed.any() for own in feeds[:20]) > 3
+    assert sum(compare(own, tables=6, tail=tail_of_cards(own)).listed.any() for own in feeds) <= 4
+
+
+@pytest.mark.parametrize("weeks", [2, 8])
+@pytest.mark.parametrize("changes", [{2: 0.8}, {2: 0.8, 3: 1.25}, dict(enumerate(np.linspace(0.7, 1, 40)))])
+def test_true_changes_are_not_taken_for_busy_cards(weeks, changes):
+    sums = sums_of(STATIONS, weeks, changed(40, changes))
+    sums[10, 7:14] *= 1 + (weeks > 2)  # An event in one earlier week.
+    assert tail_of_cards(counts_of(sums)) == 1
+
+
+@pytest.mark.parametrize("weeks", [2, 8])
+@pytest.mark.parametrize("station", [0, 8, 39])
+def test_a_change_is_listed_from_about_the_least_that_was_promised(weeks, station):
+    sums = sums_of(STATIONS, weeks)
+    found = compare(counts_of(sums))
+    for times in (-1.25, -0.75, 0.75, 1.25):
+        moved = sums.copy()
+        moved[station, -7:] *= (1 + times * found.least[station]) / (1 + found.change[station])
+        assert compare(counts_of(moved)).listed[station] == (abs(times) > 1)
 
 
 def test_holidays_are_a_change_of_the_week_and_not_its_noise():

@@ -146,6 +146,8 @@ def changes(
     )
     if after:
         say(f"{_span(after)} against the same weekdays of {_span(before)}")
+    if (least := float(table.schema.metadata[api.LEAST_CHANGE.encode()])) < 1:
+        say(f"a change cannot be told if it is under about {max(least, 0.01):.0%}, or more in small counts")
     if as_json:
         return answer_json(table.to_pylist())
     if not (listed := table.filter(table[api.LISTED]).to_pylist()):

@@ -34,6 +34,7 @@ from elastic_cp.tensor.sums.tables import HOUR
 
 COMPONENT, LISTED = "component", "listed"
 AFTER_DATES, BEFORE_DATES = "after_dates", "before_dates"
+LEAST_CHANGE = "least_change"
 """Keys of the table's metadata, each with its dates joined by commas."""
 _ONLY_LOADED_S = 1e-3
 """A time limit. A job sums its rows as it loads them, so a mode's labels need no fitting."""
@@ -112,6 +113,9 @@ def changes(
     table = _table(
         result, by, _by_groups(result, found, mode, lookup, by) if lookup else _compared(result, found, by)
     )
+    if found.needs_cards:
+        note = "cannot tell smaller changes from what one very busy card can make"
+        warnings.warn(f"{note}; add {result.summary.unfitted_cards} to --modes", stacklevel=2)
     if path:
         write_table_file(path, [table], LISTED)
     return table
@@ -178,7 +182,13 @@ def _by_time(result: Result, found: Counted, by: str) -> Comparison:
         labels = [numbering_of(result, by).label(place, time_of(result, by)) for place in labels]
     counts, *earlier = sides.counts(labels, sums, observed, found.worth)
     return compare(
-        counts, earlier, since=sides.since, until=sides.until, tables=found.tables, finer=lambda: found.finest
+        counts,
+        earlier,
+        since=sides.since,
+        until=sides.until,
+        tables=found.tables,
+        finer=lambda: found.finest,
+        tail=found.tail,
     )
 
 
@@ -207,4 +217,5 @@ def _table(result: Result, by: str, found: Comparison) -> pa.Table:
     sides = {AFTER_DATES: found.after_dates, BEFORE_DATES: found.before_dates}
     return table.replace_schema_metadata(
         {key: ",".join(map(str, own * is_dated)) for key, own in sides.items()}
+        | {LEAST_CHANGE: f"{found.least[is_shown].min(initial=np.inf):.2g}"}
     )

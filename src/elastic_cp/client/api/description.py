@@ -13,6 +13,7 @@ from elastic_cp.client.api.exported_sums import fetched_sums, files_of_sums
 from elastic_cp.client.api.label_facts import with_label_facts
 from elastic_cp.client.api.previous import previous_files, with_earlier_labels
 from elastic_cp.client.results.layout import EARLIER, OWN
+from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.readings import for_sharing, with_reading_compared
 from elastic_cp.client.results.sum_files import unwritten_sums
 from elastic_cp.client.results.summary import FORMAT, DatasetVersion, Summary
@@ -24,6 +25,7 @@ from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import abandon
 from elastic_cp.tensor.days.calendar import EPOCH, weekday_bounds
+from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored import precedence
 from elastic_cp.tensor.sums.tables import Sums
 from elastic_cp.version import __version__
@@ -187,6 +189,7 @@ def _summary_of_the_load(record: JobRecord) -> Summary:
         inputs=[],
         dataset=msgspec.convert(layout.dataset, DatasetVersion | None, from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
+        unfitted_cards=_unfitted_cards(layout.schema),
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
         on_service_days=[mode.name for mode in layout.schema.modes if mode.has_service_days],
         slight_dates=[EPOCH + datetime.timedelta(day) for day in layout.slight_days],
@@ -198,3 +201,11 @@ def _summary_of_the_load(record: JobRecord) -> Summary:
         unknown_in=layout.schema if spec.options.unknown and not spec.settings.only_given else None,
         date_orders={mode.name: mode.date_order for mode in layout.schema.modes if mode.date_order},
     )
+
+
+def _unfitted_cards(schema: Schema) -> str | None:
+    """The names of other columns are in lower case, so that `cardID` has become one word."""
+    if any(are_riders(mode.name) for mode in schema.modes):
+        return None
+    names = *schema.others, *(mode.source for mode in (*schema.filters, *schema.key))
+    return next((name for name in names if are_riders(name) or are_riders(name.removesuffix("id"))), None)

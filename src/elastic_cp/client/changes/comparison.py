@@ -9,8 +9,15 @@ import numpy as np
 
 from elastic_cp.client.changes.period import CannotTell, Counts
 from elastic_cp.client.changes.variation import TINY, Variation, least_score
-from elastic_cp.client.changes.verdict import ENOUGH_WEEKS, Verdict, judge, judge_totals, with_true_worth
-from elastic_cp.client.changes.weeks import Weeks, by_week
+from elastic_cp.client.changes.verdict import (
+    ENOUGH_WEEKS,
+    Verdict,
+    judge,
+    judge_totals,
+    tail_of,
+    with_true_worth,
+)
+from elastic_cp.client.changes.weeks import Layout, Weeks, by_week
 from elastic_cp.model.block import Array
 
 FALSE_ALARMS = 0.01
@@ -42,6 +49,8 @@ class Comparison:
     score: Array
     """In standard deviations from the shared shift."""
     listed: Array
+    least: Array
+    """About the share by which it must change to be listed. It is infinite without earlier counts."""
     is_compared: Array
     """False where the two sides observed no weekday in common."""
     total: Change
@@ -62,6 +71,7 @@ def compare(
     tables: int = 1,
     finer: Callable[[], Comparison | None] = lambda: None,
     overlap: bool = False,
+    tail: float = 1.0,
 ) -> Comparison:
     """The newest week of `counts`, or `since` to `until`, against the weeks before it.
 
@@ -70,22 +80,18 @@ def compare(
 
     `finer` compares the same rows by a mode with more labels. Few labels and few weeks cannot show how much
     counts vary, as they do when busy riders come and go, so they are taken to vary at least as those do.
-    Labels `overlap` if they divide the same cells, as components do.
+    Labels `overlap` if they divide the same cells, as components do. For `tail`, see `tail_of_cards`.
     """
-    labels, weeks, after_dates, before_dates = by_week(counts, earlier, since, until)
-    if labels and not isinstance(counts.squares, np.ndarray):
-        weeks = with_true_worth(weeks)
+    labels, weeks, after_dates, before_dates = _laid_out(counts, earlier, since, until)
     least = None
     if len(weeks.sums) <= ENOUGH_WEEKS and (known := finer()):
         dispersion = known.noise[0] / (np.ones((1, 1)) if weeks.worth is None else weeks.worth)
         least = Variation(dispersion, dispersion**2 / known.noise[1])
     are_days = bool(after_dates) and bool((weeks.sums.any(axis=0).sum(axis=-1) <= 1).all())
-    if (
-        not labels
-        or not (found := judge(weeks, least=least, of_weeks=not are_days, overlap=overlap)).pair.weeks.any()
-    ):
+    found = judge(weeks, least=least, of_weeks=not are_days, overlap=overlap, tail=tail) if labels else None
+    if not (found and found.pair.weeks.any()):
         raise CannotTell("outages leave no day that both periods observed; compare with another week")
-    whole = judge_totals(weeks, found, of_weeks=True)
+    whole = judge_totals(weeks, found, of_weeks=True, tail=tail)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())
     figures = (each.item() for each in _figures(whole, whole.variation, weeks, *weeks.one_card.total))
     total = Change(*figures, is_moved)  # type: ignore[call-arg]
@@ -97,6 +103,7 @@ def compare(
     before, after, change, low, high = (
         each[:, 0] for each in _figures(found, _with_shifts(found, whole), weeks, *weeks.one_card[:2])
     )
+    moves = found.least_move(FALSE_ALARMS / tables) + weeks.lost + weeks.one_card.fall
     return Comparison(
         labels,
         before,
@@ -106,6 +113,7 @@ def compare(
         high,
         found.score[:, 0],
         listed[:, 0],
+        np.divide(moves[:, 0], before, out=np.full(len(before), np.inf), where=before > 0),
         found.pair.weeks[:, 0] > 0,
         total,
         total if is_shared else None,
@@ -113,6 +121,20 @@ def compare(
         before_dates,
         ((found.of_totals().dispersion * whole.worth).item(), found.of_totals().freedom.item()),
     )
+
+
+def tail_of_cards(
+    counts: Counts, earlier: Sequence[Counts] = (), *, since: date | None = None, until: date | None = None
+) -> float:
+    """By what factor very busy cards widen a count's rarest moves, where nobody has counted those cards."""
+    labels, weeks, *_ = _laid_out(counts, earlier, since, until)
+    return tail_of(weeks) if labels else 1.0
+
+
+def _laid_out(counts: Counts, earlier: Sequence[Counts], since: date | None, until: date | None) -> Layout:
+    found = by_week(counts, earlier, since, until)
+    has_variances = isinstance(counts.squares, np.ndarray)
+    return found._replace(weeks=with_true_worth(found.weeks)) if found.labels and not has_variances else found
 
 
 def _with_shifts(found: Verdict, whole: Verdict) -> Variation:
@@ -130,7 +152,7 @@ def _figures(
 ) -> tuple[Array, ...]:
     """Before, after, the change and its interval, which is Wilson's for the later count's part of both."""
     after, before, times, _ = found.pair
-    reach = variation.t(least_score(0.05)) ** 2 * variation.dispersion
+    reach = variation.t(least_score(0.05)) ** 2 * variation.dispersion * found.tail
 
     def end(after: Array, side: int) -> Array:
         both = after + before * times

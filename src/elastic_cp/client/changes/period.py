@@ -20,11 +20,6 @@ class Period(msgspec.Struct, frozen=True):
 
     dates: tuple[date, ...] = ()
     """The whole days, rising. An input without dates has none."""
-    closed: tuple[date, ...] = ()
-    partial: tuple[date, ...] = ()
-    """Neither these nor the closed dates are compared."""
-    reading: Mapping[str, str] = {}
-    """A digest of each option that chose the rows, as `results.readings.reading_of` gives them."""
     incomplete: Mapping[date, float] = {}
     """By date, the amount in rows that were dropped for an empty cell, or erased. It may be any label's."""
     undated: float = 0.0

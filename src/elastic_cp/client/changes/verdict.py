@@ -9,11 +9,13 @@ Rules:
   where earlier weeks tell better, only up to half of their shift.
 - A fall must exceed what may have been lost, and a rise what may have been found. Either must also exceed
   what one very busy card can have made.
+- Where the fit has left the cards out, a move that one could make must also stand out from their `tail`.
 - Under four earlier periods cannot show how much periods differ, so a usual spread is then added.
 """
 
 import warnings
 from dataclasses import dataclass, replace
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -36,6 +38,9 @@ CLOSED = 1 / 8
 LEAST_VOTERS, MANY_LABELS, ENOUGH_WEEKS = 3, 10, 4
 USUAL_SPREAD, WIDE_SPREAD = 0.02, 0.05
 """Of a count from week to week, as shares: what is assumed of any label, and the most that a few can show."""
+MOST_OF_A_CARD = 15_000
+"""Events a week: one every 40 seconds, day and night."""
+MOST_TAIL = 4.0
 _FAR, _EVENT = 3.0, 6.0
 """In standard deviations."""
 _MEDIAN_SQUARE, _MOST_OF_KNOWN, _MOST_OF_OVERLAPPING = 0.455, 4, 2
@@ -100,6 +105,10 @@ class Verdict:
     """Standard deviations above the shift. It is 0 unless the count itself has moved that way."""
     relative: Array
     """The same, whatever the count itself has done."""
+    blur: Array
+    assumed: Array | float
+    tail: float
+    """What the scores allow for beside the `variation`. See `Shift.blur`, `_assumed` and `tail_of`."""
 
     @property
     def after(self) -> Array:
@@ -126,8 +135,21 @@ class Verdict:
 
     def listed(self, chance: float) -> Array:
         """Where nothing has changed, anything is listed with at most this chance."""
-        tested = max(1, int(np.count_nonzero(self.pair.after + self.pair.before)))
-        return np.asarray(np.abs(self.score) >= least_score(chance / tested))
+        return np.asarray(np.abs(self.score) >= self._least_score(chance))
+
+    def least_move(self, chance: float) -> Array:
+        """About what a count must move by to be `listed`."""
+        score, dispersion = self._least_score(chance), self.variation.dispersion
+        noise = np.sqrt(self.pair.before * (1 + 1 / self.pair.times) * self.blur)
+        measured = noise * self.variation.t(score) * np.sqrt(dispersion)
+        of_a_card = np.minimum(measured * self.tail, MOST_OF_A_CARD * self.pair.weeks)
+        return np.asarray(
+            np.max([measured, of_a_card, noise * score * np.sqrt(dispersion + self.assumed)], axis=0)
+            * self.worth
+        )
+
+    def _least_score(self, chance: float) -> float:
+        return least_score(chance / max(1, int(np.count_nonzero(self.pair.after + self.pair.before))))
 
 
 def judge(
@@ -137,6 +159,7 @@ def judge(
     least: Variation | None = None,
     of_weeks: bool = False,
     overlap: bool = False,
+    tail: float = 1.0,
 ) -> Verdict:
     """`least` is what is known of the variation beforehand. Labels that differ far more have changed.
 
@@ -174,16 +197,18 @@ def judge(
         slack = np.where(gap < 0, weeks.lost + weeks.one_card.fall, weeks.found + weeks.one_card.rise)
         slack = np.minimum(np.abs(gap), slack / worth)
         found = pair._replace(after=pair.after - np.sign(gap) * slack).deviates(level, 0.5)
-        scores = variation.score(found / np.sqrt(variation.dispersion * blur))
+        may_be_a_card = shift.is_open & (pair.before > 0) & (np.abs(gap) < MOST_OF_A_CARD * pair.weeks)
+        scores = variation.score(found / np.sqrt(variation.dispersion * blur) / tail**may_be_a_card)
         most = np.abs(found) / np.sqrt((variation.dispersion + assumed) * blur)
         return np.asarray(scores.clip(-most, most))
 
-    relative, plain = score(shift.others, shift.blur(pair, variation.dispersion)), score(1.0, 1.0)
+    blur = shift.blur(pair, variation.dispersion)
+    relative, plain = score(shift.others, blur), score(1.0, 1.0)
     both = relative * (plain * np.sign(relative) >= _FAR)
-    return Verdict(pair, worth, shift.level, shift.others, variation, both, relative)
+    return Verdict(pair, worth, shift.level, shift.others, variation, both, relative, blur, assumed, tail)
 
 
-def judge_totals(weeks: Weeks, labels: Verdict, *, of_weeks: bool = False) -> Verdict:
+def judge_totals(weeks: Weeks, labels: Verdict, *, of_weeks: bool = False, tail: float = 1.0) -> Verdict:
     """Of all labels together. The groups become labels."""
     together = weeks.summed(1).shaped(lambda cells: cells.swapaxes(1, 2))
     sizes = labels.pair.sizes() * labels.worth + TINY
@@ -193,7 +218,51 @@ def judge_totals(weeks: Weeks, labels: Verdict, *, of_weeks: bool = False) -> Ve
         each / worth.min() for each in (weeks.lost, weeks.found, *weeks.one_card.total)
     )
     whole = Weeks(sums, together.exposure, None, lost, found, OneCard(rise, fall))
-    return replace(judge(whole, has_shift=False, least=labels.of_totals(), of_weeks=of_weeks), worth=worth)
+    found = judge(whole, has_shift=False, least=labels.of_totals(), of_weeks=of_weeks, tail=tail)
+    return replace(found, worth=worth)
+
+
+def tail_of(weeks: Weeks) -> float:
+    """By what factor the rarest moves of an ordinary week exceed those of normal noise, as busy cards' do.
+
+    Enough weeks show it. It is then the middle week's, so that no single event counts.
+    """
+    sums, exposure = (
+        weeks.sums if weeks.worth is None else weeks.sums / weeks.worth[..., None],
+        weeks.exposure,
+    )
+    if len(sums) > ENOUGH_WEEKS:
+        steps = zip(sums[1:], exposure[1:], sums[2:], exposure[2:], strict=False)
+        # Normal noise gives up to 1.1, and one week in twenty reaches about twice as far beyond that.
+        tail = 1 + 2 * (median_low(_tail_of_a_step(_pair(*sides)) for sides in steps) - 1.1)
+    else:
+        tail = _tail_beyond_days(Weeks(sums, exposure).sides())
+    return float(np.clip(tail, 1, MOST_TAIL))
+
+
+def _tail_of_a_step(pair: Pair) -> float:
+    """From one week to the next, at the label that has moved furthest, or nearly so among very many."""
+    shift, sizes = _shift(pair, True), pair.sizes()
+    if (voters := np.count_nonzero(shift.is_open)) < MANY_LABELS:
+        return 1.0
+    squares, rank = shift.squares(pair), 1 + voters // 250
+    ratios = (squares / pooled(squares, 1.0 * shift.is_open, sizes).at(sizes)[0])[shift.is_open]
+    return float(np.sqrt(np.sort(ratios)[-rank]) / least_score((rank - 0.3) / voters))
+
+
+def _tail_beyond_days(sides: tuple[Array, ...]) -> float:
+    """Cards come and go, so they move many labels either way, and by more than those labels' days explain.
+
+    A true fall that is uneven also leaves some labels above the shift, but it raises none.
+    """
+    shift = _shift(pair := _pair(*sides), True)
+    if (voters := np.count_nonzero(shift.is_open)) < MANY_LABELS:
+        return 1.0
+    sizes, rank = pair.sizes(shift.others), max(LEAST_VOTERS, voters // 20)
+    of_days = moderated(*_of_days(sides, True), sizes, sizes)[0].clip(1) if sides[0].shape[-1] > 2 else 1.0
+    moves = np.sort([(pair.deviates(own) / np.sqrt(of_days))[shift.is_open] for own in (shift.others, 1.0)])
+    either_way = np.minimum(-moves[:, rank - 1], moves[:, -rank]).min().clip(0)
+    return float((either_way / least_score(2 * (rank - 0.3) / voters)) ** 2 - 1)
 
 
 def _pair(after: Array, exposure: Array, earlier: Array, seen: Array) -> Pair:

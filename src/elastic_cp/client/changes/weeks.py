@@ -170,35 +170,44 @@ def worth_of(sums: Array, squares: Array) -> Array:
     return np.asarray(np.divide(squares, sums, out=np.full(sums.shape, common), where=squares * sums > 0))
 
 
-def _by_date(sources: Sequence[Counts], since: date | None, until: date | None) -> list[_Column]:
-    period = sources[0].period
-    last = until or max((*period.dates, *period.closed))
-    first = since or last - timedelta(DAYS_A_WEEK - 1)
-    after = {day: column for column, day in enumerate(period.dates) if first <= day <= last}
-    if not after:
-        raise CannotTell(f"there is no whole day from {first} to {last}; name a period that has one")
-    known = [
-        (day, source, column)
-        for source, own in enumerate(sources)
-        for column, day in enumerate(own.period.dates)
-    ]
-    before = {day: (source, column) for day, source, column in reversed(known) if day < first}
-    end = first - timedelta(1)
+def week_numbers(periods: Sequence[Sequence[date]], since: date, until: date) -> list[dict[date, int]]:
+    """Of each period's compared dates: 0 on the later side, and from 1 on the week, counted backwards.
+
+    The later side is of the first period. An earlier date is of the first that has it.
+    """
+    known = [(day, source) for source, dates in enumerate(periods) for day in dates][::-1]
+    before, end = {day: source for day, source in known if day < since}, since - timedelta(1)
     if not before:  # Such as another network's rows of the same dates.
-        before = {day: (source, column) for day, source, column in reversed(known) if source}
+        before = {day: source for day, source in known if source}
         end = max(before, default=end)
-    if not {day.weekday() for day in before} & {day.weekday() for day in after}:
+    ages = {day: (end - day).days // DAYS_A_WEEK for day in sorted(before)}
+    weeks = {age: week for week, age in enumerate(sorted(set(ages.values()))[:MOST_WEEKS], 1)}
+    found = [
+        {day: weeks[age] for day, age in ages.items() if age in weeks and before[day] == source}
+        for source in range(len(periods))
+    ]
+    found[0] |= dict.fromkeys((day for day in periods[0] if since <= day <= until), 0)
+    return found
+
+
+def _by_date(sources: Sequence[Counts], since: date | None, until: date | None) -> list[_Column]:
+    periods = [own.period.dates for own in sources]
+    last = until or max(periods[0])
+    first = since or last - timedelta(DAYS_A_WEEK - 1)
+    columns = [
+        _Column(source, column, weeks[day], day.weekday())
+        for source, weeks in enumerate(week_numbers(periods, first, last))
+        for column, day in enumerate(periods[source])
+        if day in weeks
+    ]
+    if not (after := {own.slot for own in columns if not own.week}):
+        raise CannotTell(f"there is no whole day from {first} to {last}; name a period that has one")
+    if not any(own.week and own.slot in after for own in columns):
         raise CannotTell(
             f"nothing before {first} has the weekdays of the period from then to {last}; "
             "fit two weeks or more, or start from an earlier week's result"
         )
-    ages = {day: (end - day).days // DAYS_A_WEEK for day in before}
-    weeks = {age: week for week, age in enumerate(sorted(set(ages.values()))[:MOST_WEEKS], 1)}
-    return [_Column(0, column, 0, day.weekday()) for day, column in after.items()] + [
-        _Column(*place, weeks[ages[day]], day.weekday())
-        for day, place in before.items()
-        if ages[day] in weeks
-    ]
+    return columns
 
 
 def _whole(sources: Sequence[Counts], named: date | None) -> list[_Column]:

@@ -75,6 +75,9 @@ class Changes:
     compared: list[str] = field(default_factory=list)
     uncompared: list[str] = field(default_factory=list)
     """Kinds of labels, in the plural."""
+    least: dict[str, float] = field(default_factory=dict)
+    """By kind of label, about the smallest share by which one must change to be listed, up to 1."""
+    needs_cards: bool = False
     unobserved: list[str] = field(default_factory=list)
     """The labels and days that only one side observed."""
     has_outages: bool = False
@@ -106,6 +109,7 @@ def changes(result: ResultFolder, shown: Summary, hidden: Collection[str]) -> Ch
     origin = shown.warm_start if page.is_from_warm_start else None
     page.may_be_cut = shown.has_partial_days or bool(origin and origin.may_be_cut)
     page.may_be_cut |= any(lacking.bit_count() >= LEAST_HOURS_CUT for _, lacking in shown.weekday_hours)
+    page.needs_cards = found.needs_cards
     page.erased = found.sides.periods[-1].erased
     page.has_incomplete_rows = any(own.incomplete or own.undated for own in found.sides.periods)
     _add_components(page, shown)
@@ -196,6 +200,7 @@ def _add(page: Changes, noun: str, compared: Comparison, names: Sequence[str | N
     ]
     listed.sort(key=_size, reverse=True)
     page.compared.append(noun)
+    page.least[noun] = float(np.clip(compared.least[np.array(names, bool)].min(initial=1), 0.01, 1))
     page.moved_with_it += [noun] * bool(compared.shared)
     if listed:  # `str.capitalize` would change a mode's name within the noun.
         page.groups.append(Group(noun[0].upper() + noun[1:], listed))

@@ -16,8 +16,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.client.changes.comparison import Comparison, compare
+from elastic_cp.client.changes.comparison import Comparison, compare, tail_of_cards
 from elastic_cp.client.changes.period import CannotTell, Period
+from elastic_cp.client.changes.verdict import MOST_OF_A_CARD
 from elastic_cp.client.results.division import Divided, Patterns, divided
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.kept_sums import whole_days
@@ -43,6 +44,7 @@ COMPONENT, WEEKDAY, HOUR_OF_DAY = "%component", "%weekday", HOUR
 """What can be compared besides a mode's labels. The % may be left out unless a mode has that name."""
 SLIGHT = 0.05
 """By so much may the totals differ where an option that usually takes a few rows has changed."""
+NOTABLE_TAIL = 1.5
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,8 @@ class Counted:
     """Of one fit, or of two with the earlier first. Empty where components are no shares of counts."""
     worth: float | None
     """Of an event, where the values are amounts."""
+    lacks_cards: bool
+    """Whether the input has them and the modes do not, so that nobody has counted the busiest."""
 
     @property
     def modes(self) -> list[str]:
@@ -110,7 +114,6 @@ class Counted:
     ) -> Comparison:
         overlap = mode == COMPONENT
         counts, *earlier = self.sides.counts(labels, sums, observed, squares, None if overlap else mode)
-        since, until = self.sides.since, self.sides.until
 
         def finer() -> Comparison | None:
             return None if mode and mode == self._longest else self.finest
@@ -118,11 +121,12 @@ class Counted:
         return compare(
             counts,
             earlier,
-            since=since,
-            until=until,
+            since=self.sides.since,
+            until=self.sides.until,
             tables=tables or self.tables,
             finer=finer,
             overlap=overlap,
+            tail=self.tail,
         )
 
     @functools.cached_property
@@ -132,6 +136,21 @@ class Counted:
             with contextlib.suppress(CannotTell):
                 return self._by_labels(self._longest, None)
         return None
+
+    @functools.cached_property
+    def tail(self) -> float:
+        """Of the mode that shows it best, since a card is on few stations and on many hours."""
+        sides, tails = self.sides, [1.0]
+        for mode in self.modes * self.lacks_cards:
+            with contextlib.suppress(CannotTell):
+                labels = sides.sums.labels[mode].to_list()
+                counts, *earlier = sides.counts(labels, *sides.summed(mode), self.worth)
+                tails.append(tail_of_cards(counts, earlier, since=sides.since, until=sides.until))
+        return max(tails)
+
+    @property
+    def needs_cards(self) -> bool:
+        return self.tail >= NOTABLE_TAIL
 
     @property
     def _longest(self) -> str | None:
@@ -148,11 +167,12 @@ class Counted:
         if not self.patterns:
             raise CannotTell("components are compared only under the poisson loss without a ridge")
         self.compared(None)  # Refuses sides that share no day.
-        found = divided(self.sides, self.patterns, self.worth or 1.0, self.tables)
+        how = self.worth or 1.0, self.tables, MOST_OF_A_CARD * self.needs_cards
+        found = divided(self.sides, self.patterns, *how)
         if len(self.patterns) == 1 or not (found.is_changed.any() or found.unexplained):
             return found
         # The later fit has drawn its components anew, so only the earlier patterns tell their sizes.
-        earlier = divided(self.sides, self.patterns[:1], self.worth or 1.0, self.tables)
+        earlier = divided(self.sides, self.patterns[:1], *how)
         return earlier._replace(is_changed=found.is_changed)
 
 
@@ -173,7 +193,7 @@ def counted(result: ResultFolder, since: date | None = None, until: date | None 
     if origin and earlier and not own.period.dates:
         _require_like_lengths(summary, origin)
     sides = sides_of(own if earlier else _with_erased_days(own, summary), earlier, since, until)
-    found = Counted(sides, _blended(result, sides), _worth(summary))
+    found = Counted(sides, _blended(result, sides), _worth(summary), bool(summary.unfitted_cards))
     if origin and len(sides.periods) > 1:
         require_read_alike(found, origin.read_differently, origin.unchecked)
     return found
@@ -202,7 +222,9 @@ def counted_against(
         if not own.period.dates:
             _require_like_lengths(its, result.summary)
     sides = sides_of(later, own, since, until)
-    return Counted(sides, _own_patterns(result, sides), _worth(result.summary))
+    return Counted(
+        sides, _own_patterns(result, sides), _worth(result.summary), bool(result.summary.unfitted_cards)
+    )
 
 
 def sides_of(later: Observed, earlier: Observed | None, since: date | None, until: date | None) -> Sides:

@@ -115,8 +115,13 @@ def _floored(rows: Array) -> Array:
     return np.asarray(rows + _FLOOR * rows.mean(axis=-1, keepdims=True) + 1e-12)
 
 
-def divided(sides: Sides, patterns: Sequence[Patterns], worth: float, tables: int) -> Divided:
-    """The rates of several `patterns` are added. `worth` is an event's, and `tables` is `compare`'s."""
+def divided(
+    sides: Sides, patterns: Sequence[Patterns], worth: float, tables: int, uncounted: float
+) -> Divided:
+    """The rates of several `patterns` are added. `worth` is an event's, and `tables` is `compare`'s.
+
+    A card that nobody has counted may have so many `uncounted` events.
+    """
     rank = len(patterns[0].weights)
     parts = sorted(
         (_Cells.of(sides, own, patterns) for own in _tables(sides, rank)), key=lambda own: -own.counts.sum()
@@ -140,7 +145,9 @@ def divided(sides: Sides, patterns: Sequence[Patterns], worth: float, tables: in
         sums[own] += (values * (sign < 0)) @ main.shares[slot]
     inflation = np.average((variances * usual).clip(worth), axis=0, weights=main.times.sum(axis=1) + 1e-9)
     new = ((main.counts[0] - main.due(growth[0])) * (signs[0] > 0)).sum()
-    one_card = sum(own.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0.0) for own in sides.busiest)
+    one_card = uncounted * worth + sum(
+        own.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0.0) for own in sides.busiest
+    )
     return Divided(
         sums.T,
         sums.T * inflation[:, None],

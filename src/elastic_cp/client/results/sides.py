@@ -8,14 +8,14 @@ Rules:
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import date, timedelta
+from datetime import date
 from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.client.changes.period import CannotTell, Counts, Period
-from elastic_cp.client.changes.weeks import MOST_WEEKS
+from elastic_cp.client.changes.weeks import week_numbers
 from elastic_cp.client.results.withheld import MOST_GROWTH
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of
@@ -69,22 +69,8 @@ class Sides:
         if not (since and until):
             periods = tuple(own.period for own in sides)
             return Sides(_joined(sides), periods, np.arange(2), np.zeros(2, int), None, None, busiest)
-        own_past = [day for day in later.period.dates if day < since]
-        older = (
-            [day for day in earlier.period.dates if day < since and day not in own_past] if earlier else []
-        )
-        end = since - timedelta(1)
-        if earlier and not (own_past or older):  # Such as another network's rows of the same dates.
-            older, end = list(earlier.period.dates), max(earlier.period.dates, default=end)
-        ages = sorted({(end - day).days // DAYS_A_WEEK for day in (*own_past, *older)})[:MOST_WEEKS]
-        weeks = {
-            day: 1 + ages.index(age)
-            for day in (*own_past, *older)
-            if (age := (end - day).days // DAYS_A_WEEK) in ages
-        }
-        after = dict.fromkeys((day for day in later.period.dates if since <= day <= until), 0)
-        chosen = [{day: weeks[day] for day in own_past if day in weeks} | after]
-        chosen += [{day: weeks[day] for day in older if day in weeks}] * bool(older)
+        chosen = week_numbers([own.period.dates for own in sides], since, until)
+        chosen = chosen if chosen[-1] else chosen[:1]
         sides = [_on_dates(own, list(dates)) for own, dates in zip(sides, chosen, strict=False)]
         columns = np.array([(week, day.weekday()) for own in chosen for day, week in own.items()], int)
         periods = tuple(own.period for own in sides)

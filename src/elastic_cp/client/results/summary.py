@@ -220,6 +220,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     common_filters: list[int] = []
     """Among those of `--where`, the ones whose labels are all common, though no mode may have them."""
     has_personal_times: bool = False
+    unfitted_cards: str | None = None
+    """The input's column of riders, if no mode has them."""
     omitted_modes: list[str]
     omitted_components: list[int] = []
     erased_labels: dict[str, int] = {}

@@ -40,9 +40,9 @@ _ABSENT = -2
 _MOST_SHOWN = 3
 _THROUGHOUT = 0.9
 """Of the days. A label that was dark for so long may have no rows, and need not be misspelled."""
-MOST_SKEW = 0.06
-"""Whole weeks have at most 0.055 against a month. A level errs by the skew times the gap between the busiest
-weekday and the quietest, in mean days."""
+MOST_SKEW = 0.01
+"""A level errs by up to the skew times the gap between the busiest weekday and the quietest, in mean days.
+Whole weeks have none, and eight with a closed date have 0.002. See journal/fitting-only-what-is-right.md."""
 
 
 class Folded(NamedTuple):
@@ -139,7 +139,7 @@ class Folding:
     def require_like_weekdays(self, found: Folded) -> None:
         if found.skew > MOST_SKEW:
             raise InputError(
-                "--unknown leaves some labels only weekdays that are unlike the period's, so their level "
+                "--unknown leaves some labels a mix of weekdays that is unlike the period's, so their level "
                 "cannot be told; fit time:hour-of-week, add time:weekday, or give --since and --until for "
                 "whole weeks"
             )
