@@ -260,7 +260,8 @@ def _tail_beyond_days(sides: tuple[Array, ...]) -> float:
         return 1.0
     sizes, rank = pair.sizes(shift.others), max(LEAST_VOTERS, voters // 20)
     of_days = moderated(*_of_days(sides, True), sizes, sizes)[0].clip(1) if sides[0].shape[-1] > 2 else 1.0
-    moves = np.sort([(pair.deviates(own) / np.sqrt(of_days))[shift.is_open] for own in (shift.others, 1.0)])
+    both = np.stack([pair.deviates(shift.others), pair.deviates()]) / np.sqrt(of_days)
+    moves: Array = np.sort(both[:, shift.is_open])
     either_way = np.minimum(-moves[:, rank - 1], moves[:, -rank]).min().clip(0)
     return float((either_way / least_score(2 * (rank - 0.3) / voters)) ** 2 - 1)
 
