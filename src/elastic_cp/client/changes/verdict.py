@@ -258,11 +258,11 @@ def _tail_beyond_days(sides: tuple[Array, ...]) -> float:
     shift = _shift(pair := _pair(*sides), True)
     if (voters := np.count_nonzero(shift.is_open)) < MANY_LABELS:
         return 1.0
-    sizes, rank = pair.sizes(shift.others), max(LEAST_VOTERS, voters // 20)
+    sizes, rank = pair.sizes(shift.others), max(LEAST_VOTERS, int(voters) // 20)
     of_days = moderated(*_of_days(sides, True), sizes, sizes)[0].clip(1) if sides[0].shape[-1] > 2 else 1.0
     both = np.stack([pair.deviates(shift.others), pair.deviates()]) / np.sqrt(of_days)
-    moves: Array = np.sort(both[:, shift.is_open])
-    either_way = np.minimum(-moves[:, rank - 1], moves[:, -rank]).min().clip(0)
+    moves = np.sort(both[:, shift.is_open])
+    either_way = np.clip(np.min([-moves[:, rank - 1], moves[:, -rank]]), 0, None)
     return float((either_way / least_score(2 * (rank - 0.3) / voters)) ** 2 - 1)
 
 
