@@ -124,6 +124,10 @@ The machines differ between the columns, so a part of each gain may be theirs: a
 
 This run cost 178 core-hours, with its rehearsal.
 
+## The third question
+
+The last run left three things that only the full size can show. Does `verify` confirm a result of 68 million cards that was fitted under eight failures, now that all nodes sum at once? Did the remedies for questions work, which only simulated machines have seen? And does a tensor of Amazon's shape fit in 4 GB a node on about 512, where only a 16th of it has run? The same machines give the release's figures for the refresh, beside `fe49e0b7`.
+
 ## One machine
 
 [The data path's entry](the-data-path-of-a-refresh.md) has this table for 32 nodes on one machine, and each phase's limit. There the nodes compute for about four fifths of the time, so they need less to do. These are the seconds of every refresh of 2.2 billion taps, in turns, on 32 vCPUs of an EPYC without AVX-512. A first run of `fe49e0b7` met a busy host, and is left out.
