@@ -13,6 +13,8 @@ from collections import Counter
 from pathlib import Path
 from unittest import mock
 
+import pyarrow.compute as pc
+
 import elastic_cp
 from elastic_cp import Cluster, Forbidden
 from tests.cli.running import TAP_MODES, taps
@@ -40,9 +42,14 @@ def main(folder, seed, seconds):
                 return
             names.append(name := f"fit-{number}-{turn}")
             rows, is_sent = weeks[turn % 3], (turn + number) % 2
+            is_sent = is_sent and turn % 4 < 2
             data = rows if is_sent else f"dataset:week-{turn % 3}"
+            asked = {"modes": TAP_MODES, "name": name}
+            if not (is_sent or number % 2):  # The gateway then counts the riders that are left out.
+                station = draw.choice(sorted(set(rows["station"].to_pylist())))
+                asked["where"], rows = f"station!={station}", rows.filter(pc.field("station") != station)
             try:
-                result = elastic_cp.fit(data, 3, folder / name, cluster=remote, modes=TAP_MODES, name=name)
+                result = elastic_cp.fit(data, 3, folder / name, cluster=remote, **asked)
                 is_right = (
                     elastic_cp.verify(result, rows).agrees
                     if number % 2

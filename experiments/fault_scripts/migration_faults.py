@@ -36,7 +36,10 @@ async def ledger_values(path):
     config = ClusterConfig.load(path)
     ledger = EtcdLedger(config.file.ledger_hosts, config.caller_tls)
     try:
-        return [zlib.decompress(entry.value[1:]) for entry in (await ledger.scan("jobs/")).values()]
+        return [
+            zlib.decompress(entry.value[1:])
+            for entry in (await ledger.scan("jobs/") | await ledger.scan("inputs/")).values()
+        ]
     finally:
         await ledger.close()
 
@@ -81,8 +84,8 @@ def main(folder, seed, earlier):
         return Counter({cell: count for cell, count in due.items() if cell[0] not in cards})
 
     words = f"--raw --riders 4000 --stations 60 --weeks 3 --late 0.02 --corrected 0.01 --seed {seed}"
-    run(COMMAND, "generate", data / "taps", *words.split(), at=())
-    files = sorted(map(str, (data / "taps").glob("*.parquet")))
+    run(COMMAND, "generate", data / "gates-north", *words.split(), at=())
+    files = sorted(map(str, (data / "gates-north").glob("*.parquet")))
     due = oracle.cells_due(files)
     week, later_week = (oracle.cells_due(own, end=datetime(2025, 3, 17)) for own in (files[:14], files))
     erased, *left_out = draw.sample(sorted({cell[0] for cell in week}), 13)
@@ -139,8 +142,9 @@ def main(folder, seed, earlier):
                 flaws.append(f"version {version}")
 
         def is_clean():
+            needles = [*left_out, "gates-north"]
             return not any(
-                own.encode() in value for value in uvloop.run(ledger_values(path)) for own in left_out
+                own.encode() in value for value in uvloop.run(ledger_values(path)) for own in needles
             )
 
         flaws += ["the ledger keeps labels"] * (not until(is_clean, 60))

@@ -239,9 +239,9 @@ def main():
     words = f"--raw --riders {options.riders} --stations 60 --weeks 3 --late 0.02"
     words += " --repeated 0.01 --corrected 0.01"
     subprocess.run(
-        [*COMMAND, "generate", bed.data / "taps", *words.split(), f"--seed={options.seed}"], check=True
+        [*COMMAND, "generate", bed.data / "gates-north", *words.split(), f"--seed={options.seed}"], check=True
     )
-    files = sorted(map(str, (bed.data / "taps").glob("*.parquet")))
+    files = sorted(map(str, (bed.data / "gates-north").glob("*.parquet")))
     due = cells_due(files)
     with bed, Cluster(bed.path) as cluster:
         cluster.dataset("first").add(
