@@ -5,7 +5,6 @@ import http.client
 import http.server
 import os
 import re
-import socket
 import subprocess
 import sys
 import threading
@@ -59,10 +58,7 @@ class Bucket:
 @contextlib.contextmanager
 def loopback_bucket(folder):
     """Meanwhile this process, and those that it starts, know of no other server and no other keys."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
     settings = {
-        "AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}",
         "AWS_REGION": "us-east-1",
         "AWS_DEFAULT_REGION": "us-east-1",
         "AWS_ACCESS_KEY_ID": "test",
@@ -76,10 +72,13 @@ def loopback_bucket(folder):
             patch.delenv(name)
         for name, value in settings.items():
             patch.setenv(name, value)
-        command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(port)]
+        command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", "0"]
         server = subprocess.Popen(command, stdout=log, stderr=log)
         try:
-            eventually(lambda: "Running on" in (folder / "log").read_text())
+            said = eventually(
+                lambda: re.search(r"Running on (http://[\d.:]+)\n", (folder / "log").read_text())
+            )
+            patch.setenv("AWS_ENDPOINT_URL", said[1])
             yield Bucket()
         finally:
             server.kill()

@@ -1,18 +1,26 @@
 """A large refresh is exported beside its save, and gives the files that a later export does."""
 
+import asyncio
 import json
 from datetime import date, timedelta
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pytest
 
 from elastic_cp import Cluster
+from elastic_cp.cluster import local
+from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.access.early_export import EarlyExport
+from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.train.previews import LEAST_FLOATS
+from elastic_cp.protocol.train.versions import Versions
 
 RANK, MONDAY = 16, date(2025, 3, 3)
 CARDS = LEAST_FLOATS // RANK
+HOLD = "hold"
+"""While the cluster's folder has this file, no job commits a version that it has previewed."""
 
 
 def taps(week):
@@ -33,7 +41,7 @@ def contents(folder):
 @pytest.fixture
 def weekly(tmp_path_factory):
     folder = tmp_path_factory.mktemp("weekly")
-    with Cluster.up(folder / "cluster", nodes=2) as cluster:
+    with local.temporary(2, folder, entry=(__file__,)) as path, Cluster(path) as cluster:
 
         def refresh(week, out, **options):
             until = MONDAY + timedelta(7 * week + 6)
@@ -41,22 +49,22 @@ def weekly(tmp_path_factory):
                 "taps", taps(week), min(week + 1, 2), out, until=until, no_key=True, **options
             )
 
-        try:
-            modes = ["card", "station", "time:hour-of-week"]
-            yield cluster, refresh, refresh(0, folder / "first", rank=RANK, modes=modes, count_rows=True)
-        finally:
-            cluster.down()
+        modes = ["card", "station", "time:hour-of-week"]
+        first = refresh(0, folder / "first", rank=RANK, modes=modes, count_rows=True)
+        yield cluster, refresh, first, path / HOLD
 
 
 @pytest.mark.parametrize("stands", [True, False])
 def test_it_stands_or_is_made_again(weekly, tmp_path, monkeypatch, stands):
-    cluster, refresh, first = weekly
-    is_end, judged, seen = EarlyExport._is_end, [], []
+    cluster, refresh, first, hold = weekly
+    export, is_end, judged, seen = EarlyExport.export, EarlyExport._is_end, [], []
+    hold.touch()
 
     def judge(self, record):
         judged.append(is_end(self, record))
         return stands
 
+    monkeypatch.setattr(EarlyExport, "export", lambda *given: hold.unlink() or export(*given))
     monkeypatch.setattr(EarlyExport, "_is_end", judge)
     result = refresh(1, tmp_path / "early", warm_start=first, on_status=seen.append)
     cluster.job(result.summary.job).export(tmp_path / "later")
@@ -64,6 +72,19 @@ def test_it_stands_or_is_made_again(weekly, tmp_path, monkeypatch, stands):
     assert contents(tmp_path / "early") == contents(tmp_path / "later")
     assert sorted(path.name for path in tmp_path.iterdir()) == ["early", "later"]
     assert (seen[-1].state, seen[-1].phase, seen[-1].phase_done) == ("converged", "export", 1)
-    if not judged:
-        pytest.skip("the job ended before its preview was asked for")
     assert judged == [True]
+
+
+def _holding_node(host):
+    async def held(versions, pin, write=Versions._write):
+        manifest = await write(versions, pin)
+        while versions._preview and (Path(host.me.data_dir).parents[1] / HOLD).exists():
+            await asyncio.sleep(0.01)
+        return manifest
+
+    Versions._write = held
+    return Node(host)
+
+
+if __name__ == "__main__":
+    parent.main(_holding_node)

@@ -9,7 +9,7 @@ PROGRAM = """
 import asyncio, sys, threading
 from elastic_cp.cluster.processes import loop_guard
 
-loop_guard.LOOK_EVERY_S = 0.05
+loop_guard.LOOK_EVERY_S = 0.5
 
 def deadlock():
     threading.Event().wait()
@@ -29,8 +29,8 @@ def test_a_hung_loop_ends_the_process_with_its_stack_and_a_pause_does_not():
     with subprocess.Popen([sys.executable, "-c", PROGRAM], text=True, **pipes) as node:
         assert node.stdout.readline() == "ready\n"
         node.send_signal(signal.SIGSTOP)
-        time.sleep(1)
+        time.sleep(5)
         node.send_signal(signal.SIGCONT)
-        time.sleep(0.2)
+        time.sleep(1)
         _, said = node.communicate("\n", timeout=120)
     assert node.returncode == 1 and "in deadlock" in said

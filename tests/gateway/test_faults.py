@@ -16,6 +16,7 @@ from elastic_cp.client.remote import connection, wire
 from elastic_cp.gateway import calls, gate
 from elastic_cp.protocol.core.tokens import Token, digest_of
 from tests.cli.running import ENDLESS, TAP_MODES, run
+from tests.cluster.subnets import loopback_subnet
 from tests.cluster.waiting import eventually
 from tests.gateway.site import Gateway, week
 
@@ -102,7 +103,8 @@ def test_a_paused_gateway_that_wakes_spoils_nothing(site, tmp_path, monkeypatch,
 
 def test_a_client_waits_for_its_only_gateway_to_return(site, tmp_path):
     stalls, seen = [], []
-    with Gateway(site.folder / "cluster", tmp_path) as first, ThreadPoolExecutor() as pool:
+    place = "--listen", f"{loopback_subnet()}.1", "--port", 7391  # No other test takes it meanwhile.
+    with Gateway(site.folder / "cluster", tmp_path, *place) as first, ThreadPoolExecutor() as pool:
         with mock.patch.dict("os.environ", ELASTIC_CP_TOKEN=site.tokens["analyst"]):
             cluster = elastic_cp.Cluster(first.address, on_stall=stalls.append)
         job = cluster.submit("dataset:taps", 3, modes=TAP_MODES, **ENDLESS)
@@ -110,7 +112,7 @@ def test_a_client_waits_for_its_only_gateway_to_return(site, tmp_path):
         eventually(lambda: seen)
         first.process.kill()
         eventually(lambda: any("no answer from" in each for each in stalls))
-        with Gateway(site.folder / "cluster", tmp_path, "--port", first.address.rpartition(":")[2]):
+        with Gateway(site.folder / "cluster", tmp_path, *place):
             job.cancel()
             assert "was cancelled" in str(waiting.exception())
 

@@ -3,7 +3,6 @@
 import heapq
 import itertools
 import math
-import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -148,14 +147,14 @@ def search(tensor, problem, earlier=None, searchers=4, run_all=map):
 
 @dataclass
 class Job:
-    """A job in virtual time. A period takes its thread's CPU time, or else `entry_s` a nonzero."""
+    """A job in virtual time. A period takes `entry_s` a nonzero, so that every run is the same."""
 
     tensor: Partitioned
     settings: object
     earlier: list | None = None
     """For a warm start: normalised factors, by index."""
     exchange_s: float = 0.01
-    entry_s: float | None = None
+    entry_s: float = 1e-7
     slowdowns: dict = field(default_factory=dict)
     threads: int = 1
     searchers: int = 4
@@ -215,10 +214,8 @@ class Job:
         plan, slowdown = self._plan, self.slowdowns.get(index, 1)
         if not plan.passes:
             return self.now + self.exchange_s, index, [None] * len(self.center), Report()
-        started = time.thread_time()
         proposals, report = self.replicas[index].train(plan, self.read(index), lambda: False)
-        seconds = time.thread_time() - started if self.entry_s is None else report.entries * self.entry_s
-        report = msgspec.structs.replace(report, seconds=seconds * slowdown)
+        report = msgspec.structs.replace(report, seconds=report.entries * self.entry_s * slowdown)
         return self.now + report.seconds + self.exchange_s, index, proposals, report
 
     def step(self):
