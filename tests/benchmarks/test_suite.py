@@ -1,10 +1,13 @@
 """The fast part of the suite of fits."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
 from benchmarks import suite
 from elastic_cp.model.control import stationarity
+from elastic_cp.model.control.controller import MOST_PASSES
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
@@ -27,9 +30,10 @@ def test_unlike_blocks_come_to_rest_at_the_optimum_and_not_beside_it(name, seed)
 @pytest.mark.parametrize(("loss", "seeds"), [("beta", 12), ("beta:1.5", 2), ("bernoulli-odds", 5)])
 def test_few_slices_with_many_patterns_are_each_at_rest(monkeypatch, loss, seeds):
     case = suite.Case(lambda rng: suite.visits(rng, loss, 300, 80), 6, (2, 1, 1), settings={"loss": loss})
-    monkeypatch.setitem(suite.CASES, "many patterns", case)
-    for seed in range(seeds):
-        assert not suite.judged("many patterns", seed)["faults"]
+    monkeypatch.setitem(suite.CASES, "many patterns", dataclasses.replace(case, most_exchanges=MOST_PASSES))
+    fits = [suite.judged("many patterns", seed) for seed in range(seeds)]
+    assert [fit["faults"] for fit in fits] == [[]] * seeds
+    assert np.median([fit["exchanges"] for fit in fits]) <= 400
 
 
 def test_a_layer_that_lacks_a_component_gives_finite_steps():

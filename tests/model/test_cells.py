@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from elastic_cp.model.solvers.absent import EveryCell, Sampler, drop_nonzeros
-from elastic_cp.model.solvers.cells import Cells
+from elastic_cp.model.solvers.cells import LEAST_THREAD_CELLS, Cells, on_threads
 from tests.model.planted import full
 
 
@@ -28,6 +28,41 @@ def test_the_native_loops_match_numpy(modes, rank):
         expected = np.zeros(factors[mode].shape)
         np.add.at(expected, indices[mode], weights[:, None] * np.delete(picked, mode, axis=0).prod(axis=0))
         np.testing.assert_allclose(found, expected, rtol=1e-3, atol=1e-3)
+
+
+@pytest.mark.parametrize(("sizes", "rank"), [((3,), 7), ((900, 2), 16), ((50, 1, 7000), 41), ((5,) * 7, 32)])
+def test_threads_give_what_one_does_and_repeat_it_exactly(sizes, rank):
+    random = np.random.default_rng(rank)
+    lengths = random.integers(0, 40, 1001) * (np.arange(1001) % 4 != 0)
+    lengths[500] = 5 * LEAST_THREAD_CELLS
+    rows, *others = (random.normal(size=(size, rank)).astype(np.float32) for size in (len(lengths), *sizes))
+    indices = np.column_stack([random.integers(size, size=lengths.sum()) for size in sizes])
+    cells, weights = Cells(np.cumsum([0, *lengths]), indices.astype(np.uint32)), random.random(len(indices))
+
+    def results(threads):
+        with on_threads(threads):
+            return [
+                cells.predict(rows, others),
+                cells.predict(rows, others, exactly=True),
+                cells.sum_into_slices(weights, others),
+                cells.times_hessians(weights, rows, others),
+                *cells.sum_into_others(weights, rows, others),
+            ]
+
+    for one, five, again in zip(*map(results, (1, 5, 5)), strict=True):
+        np.testing.assert_array_equal(five, again)
+        np.testing.assert_allclose(five, one, atol=1e-4 * np.abs(one).max())
+
+
+@pytest.mark.parametrize("other", range(3))
+def test_cells_sorted_by_another_mode_keep_their_order_within_its_rows(other):
+    random, lengths = np.random.default_rng(other), [0, 30, 0, 1, 9]
+    whole = np.column_stack([np.repeat(range(5), lengths), random.integers(1, 4, (40, 3))]).astype(np.uint32)
+    values, cells = random.random(40, np.float32), Cells(np.cumsum([0, *lengths]), whole[:, 1:].copy())
+    (found, moved), order = cells.sorted_by(other, 6, values), np.argsort(whole[:, 1 + other], kind="stable")
+    np.testing.assert_array_equal(np.diff(found.starts), np.bincount(whole[:, 1 + other], minlength=6))
+    np.testing.assert_array_equal(found.indices, np.delete(whole, 1 + other, axis=1)[order])
+    np.testing.assert_array_equal(moved, values[order])
 
 
 def test_every_cell_is_listed_once():

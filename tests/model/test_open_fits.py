@@ -14,11 +14,11 @@ from tests.model.test_huber_sizes import readings
 from tests.model.test_open_optima import audited
 
 
-def worst_group(drawn, settings, blocks):
-    """What the audit's passes gain on a 512th of a converged fit, as a part of that group's gain."""
-    verdict, losses = audited(drawn, settings, blocks)
-    assert verdict is Verdict.CONVERGED
-    return max(suite.audit.gains_by_group(*losses).values())
+def exchanges_to_pass_the_audit(drawn, settings, blocks):
+    job, losses = audited(drawn, settings, blocks)
+    assert job.verdict is Verdict.CONVERGED
+    assert max(suite.audit.gains_by_group(*losses).values()) <= suite.MOST_GROUP_GAIN
+    return job.exchanges
 
 
 @pytest.mark.parametrize(("gain", "further", "ratio"), [(0.0, 0.02, 0.2), (0.0, 0.03, 0.3), (0.5, 0.15, 0.3)])
@@ -33,16 +33,18 @@ def test_the_audit_holds_a_group_against_its_own_gain_or_a_tenth_of_the_mean(gai
 
 def test_no_512th_of_a_few_riders_gains_a_quarter_more():
     """The patterns are so weak that many riders' gains are near zero."""
+    exchanges = []
     for seed in range(1, 30):
         drawn = suite.riders(np.random.default_rng(seed), 500, (30, 24), 3, 60, spread=20, mixing=1)
-        assert worst_group(drawn, Settings(rank=3, seed=seed), 2) <= suite.MOST_GROUP_GAIN
+        exchanges.append(exchanges_to_pass_the_audit(drawn, Settings(rank=3, seed=seed), 2))
+    assert np.median(exchanges) <= 250
 
 
 def test_no_512th_gains_a_quarter_more_under_huber():
     for seed in (35, 47, 36, 9, 38):
         drawn = suite.riders(np.random.default_rng(seed), 1000, (40, 24), 12, 10)
         settings = Settings(rank=4, seed=seed, loss="huber", method="sync")
-        assert worst_group(drawn, settings, 3) <= suite.MOST_GROUP_GAIN
+        assert exchanges_to_pass_the_audit(drawn, settings, 3) <= 400
 
 
 def test_a_lone_slice_of_outliers_takes_components_only_because_hubers_loss_is_lower_so():

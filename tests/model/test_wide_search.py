@@ -38,7 +38,8 @@ def test_a_short_search_of_the_busiest_rows_leads_to_the_fit_of_a_long_one_of_al
     whole = Job(tensor, Settings(rank=6, loss=loss), entry_s=1e-6).run()
     lower_the_limits(monkeypatch)
     short = Job(tensor, Settings(rank=6, loss=loss), entry_s=1e-6).run()
-    assert short.standings.trials <= 8 and np.isnan(short.found[0][:, 0]).sum() >= 700
+    assert short.standings.trials <= {"poisson": 8, "gaussian": 12}[loss]
+    assert np.isnan(short.found[0][:, 0]).sum() >= 700
     assert short.has_rested and short.fit() > 0.985 * whole.fit()
 
 
@@ -84,3 +85,15 @@ def test_a_wide_search_tries_both_kinds_of_start_and_few_searchers_go_on(monkeyp
     kinds = {(trial.parent, trial.grouped) for trial in trials}
     assert {(None, False), (None, True)} <= kinds and ((0, False) in kinds) == (searchers < 3)
     assert len(trials) == {1: 3, 2: 4}.get(searchers, searchers)
+
+
+@pytest.mark.parametrize(("searchers", "threads", "trials"), [(4, 1, 12), (32, 1, 64), (1, 8, 6)])
+def test_squares_go_on_while_their_trials_differ(monkeypatch, tensor, searchers, threads, trials):
+    lower_the_limits(monkeypatch)
+    problem = replace(tensor.problem(Settings(rank=6, loss="gaussian")), threads=threads)
+    standings = tournament.Standings()
+    while not standings.done:
+        chosen = tournament.choose_trials(problem, standings, searchers)
+        scored = {n: (trial, 1.1 ** (standings.trials + n)) for n, trial in enumerate(chosen)}
+        standings, _ = tournament.judge(tournament.budget_of(problem), standings, scored, None)
+    assert standings.trials == trials

@@ -16,7 +16,7 @@ from elastic_cp.model.search import removal_costs
 from elastic_cp.model.search.samples import Sample
 from elastic_cp.model.search.tournament import Trial
 from elastic_cp.model.solvers.arithmetic import row_dots
-from elastic_cp.model.solvers.cells import MOST_RANK, Cells, aligned
+from elastic_cp.model.solvers.cells import MOST_RANK, Cells, aligned, on_threads
 from elastic_cp.model.solvers.chunks import other_sizes
 from elastic_cp.model.solvers.linear import Hessian
 from elastic_cp.model.solvers.steps import NO_VALUE
@@ -34,13 +34,19 @@ class OvergrowingSearcher:
     def __init__(self, problem: Problem, training: Sample, validation: Sample, margins: list[Array]) -> None:
         """`margins` are those of the modes other than the slice mode, over the whole tensor."""
         self._training, self._validation = _Sample(problem, training), _Sample(problem, validation)
-        self._rank = problem.settings.rank
+        self._rank, self._threads = problem.settings.rank, problem.threads
         self._sizes = [np.sqrt(margin / margin.sum()).astype(np.float32)[:, None] for margin in margins]
 
     def run(
         self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
     ) -> tuple[float, list[Array]]:
         """The gain over the null model on the common sample, and the rows, as a result would hold them."""
+        with on_threads(self._threads):
+            return self._run(trial, parent, stopped)
+
+    def _run(
+        self, trial: Trial, parent: list[Array] | None, stopped: Callable[[], bool]
+    ) -> tuple[float, list[Array]]:
         sample, random = self._training, np.random.default_rng(trial.seed)
         shared = [np.nan_to_num(rows) for rows in parent] if parent else self._fresh(0, random)
         width = min(self._rank + max(self._rank, LEAST_FRESH), MOST_RANK)
@@ -69,7 +75,11 @@ class _Sample:
     def __init__(self, problem: Problem, sample: Sample) -> None:
         block = sample.block
         loss, roots = loss_of(problem).in_units(unit_of(problem)), scaled(block.values, 1 / unit_of(problem))
-        self._block, self._ridge, self._is_far = block, ridge_in_units(problem), np.zeros(0, bool)
+        self._sizes, self._ridge, self._is_far = (
+            other_sizes(block),
+            ridge_in_units(problem),
+            np.zeros(0, bool),
+        )
         if isinstance(loss, Huber):
             self._is_far = np.abs(roots) >= NEAR * loss.parameter
             roots = np.copysign(np.sqrt(loss.value(roots, NO_VALUE)), roots)
@@ -170,18 +180,8 @@ class _Sample:
         return hessian.solve(target, np.ones(1, np.float32)), target
 
     def _cells_by(self, mode: int) -> tuple[Cells, Array]:
-        while len(self._by_mode) <= mode:
-            self._by_mode.append(self._sorted_by(len(self._by_mode)))
+        """The nonzeros with that mode's rows as their slices, since sums into slices are the fastest."""
+        cells, x = self._by_mode[0]
+        for other in range(len(self._by_mode) - 1, mode):
+            self._by_mode.append(cells.sorted_by(other, self._sizes[other], x))
         return self._by_mode[mode]
-
-    def _sorted_by(self, mode: int) -> tuple[Cells, Array]:
-        """The same nonzeros with that mode's rows as their slices, since sums into slices are the fastest."""
-        block, (cells, x) = self._block, self._by_mode[0]
-        keys = block.indices[:, mode - 1]
-        slices = np.repeat(np.arange(len(cells.starts) - 1, dtype=np.uint32), np.diff(cells.starts))
-        size = other_sizes(block)[mode - 1]
-        order = np.argsort(keys.astype(np.min_scalar_type(size)), kind="stable")  # By radix, up to 16 bits.
-        columns = [slices, *(column for n, column in enumerate(cells.indices.T) if n != mode - 1)]
-        counts = np.bincount(keys, minlength=size)
-        indices = np.column_stack([column.take(order) for column in columns])
-        return Cells(np.concatenate([[0], np.cumsum(counts)]), indices), x.take(order)

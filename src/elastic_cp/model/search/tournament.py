@@ -102,6 +102,9 @@ def is_wide(problem: Problem) -> bool:
 
 
 def budget_of(problem: Problem) -> Budget:
+    if is_wide(problem) and loss_named(problem.settings.loss).signed:
+        lineages = KEPT // min(problem.threads, 2)
+        return Budget(ENOUGH[0], ENOUGH[0] * lineages, lineages)  # First trials may differ by a tenth.
     if is_wide(problem):
         return Budget(1, 3, 2)  # A lone searcher tries with groups and without, and goes on from the better.
     least = 1 / 2 if problem.totals.nnz <= SMALL else 1

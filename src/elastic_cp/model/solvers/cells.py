@@ -1,6 +1,7 @@
 """Cells grouped by slice, and the native loops over them."""
 
 import contextlib
+import contextvars
 import ctypes
 import enum
 import math
@@ -18,6 +19,12 @@ CACHED_BYTES = 1 << 20
 """More rows outgrow the level-2 cache, so the loops fetch them ahead."""
 LEAST_WHOLE_SLICES = 8
 """With fewer, a matrix product saves less than its operand costs."""
+LEAST_THREAD_CELLS = 1 << 14
+"""Fewer take about as long as starting a thread."""
+CELLS_PER_SUM = 2
+"""A thread that has sums of its own needs so many more for each of their rows."""
+
+_threads = contextvars.ContextVar("threads", default=1)
 
 
 class _Task(enum.IntEnum):
@@ -31,7 +38,8 @@ class _Task(enum.IntEnum):
 
 class _Request(ctypes.Structure):
     _fields_ = (
-        *((name, ctypes.c_int64) for name in ("task", "slices", "others", "width", "prefetches")),
+        *((name, ctypes.c_int64) for name in ("task", "slices", "others", "width", "prefetches", "threads")),
+        ("sizes", ctypes.c_int64 * 7),
         *((name, ctypes.c_void_p) for name in ("starts", "indices", "numbers", "slice_rows")),
         *((name, ctypes.c_void_p * 7) for name in ("rows", "sums")),
     )
@@ -57,7 +65,7 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
             and (np.diff(starts) == cells).all()
             and np.array_equal(indices[cells:], indices[:-cells])
         )
-        return (WholeSlices if is_whole else Cells)(starts, indices.astype(np.uint32, order="C"))
+        return (WholeSlices if is_whole else Cells)(starts, libraries.plain(np.asarray(indices, np.uint32)))
 
     @staticmethod
     def of_one_mode(block: Block, mode: int) -> tuple["Cells", Array]:
@@ -88,9 +96,8 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
     def sum_into_others(self, weights: Array, rows: Array, others: Sequence[Array]) -> list[Array]:
         """The gradient of `weights @ predict(rows, others)` with respect to each of `others`."""
         rank = rows.shape[1]
-        sums = [libraries.aligned_zeros(len(other), _width(rank)) for other in others]
-        self._run(_Task.SUM_INTO_OTHERS, np.ascontiguousarray(weights, np.float32), rows, others, sums)
-        return [part[:, :rank] for part in sums]
+        weights = np.ascontiguousarray(weights, np.float32)
+        return [part[:, :rank] for part in self._run(_Task.SUM_INTO_OTHERS, weights, rows, others)]
 
     def times_hessians(self, weights: Array, moves: Array, others: Sequence[Array]) -> Array:
         """`sum_into_slices(weights * predict(moves, others), others)`, in one walk."""
@@ -101,9 +108,19 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
 
     def through_slices(self, weights: Array, rows: Array) -> Array:
         """With one other mode: `sum_into_others` of its `sum_into_slices`, in one walk."""
-        sums = libraries.aligned_zeros(len(rows), _width(rows.shape[1]))
-        self._run(_Task.THROUGH_SLICES, np.ascontiguousarray(weights, np.float32), None, [rows], [sums])
+        (sums,) = self._run(_Task.THROUGH_SLICES, np.ascontiguousarray(weights, np.float32), None, [rows])
         return sums[:, : rows.shape[1]]
+
+    def sorted_by(self, other: int, size: int, values: Array) -> tuple["Cells", Array]:
+        """With the rows of that other mode as the slices, and the slices as the first other mode."""
+        starts = np.concatenate([[0], np.cumsum(np.bincount(self.indices[:, other], minlength=size))])
+        given = len(self.starts) - 1, self.starts, self.indices.shape[1], self.indices
+        values = values.astype(np.float32, copy=False)
+        found = np.empty(self.indices.shape, np.uint32), np.empty(len(values), np.float32)
+        libraries.call(
+            libraries.load("model", "cells"), "sort_cells", *given, values, other, starts.copy(), *found
+        )
+        return Cells(starts, found[0]), found[1]
 
     def per_slice(self, numbers: Array, combine: np.ufunc = np.add) -> Array:
         """Reduces one number a cell to one a slice. An empty slice gets zero."""
@@ -112,27 +129,28 @@ class Cells(msgspec.Struct, frozen=True, eq=False):
         result[used] = combine.reduceat(numbers, self.starts[:-1][used])
         return result
 
-    def _run(
-        self,
-        task: _Task,
-        numbers: Array,
-        rows: Array | None,
-        others: Sequence[Array],
-        sums: Sequence[Array] = (),
-    ) -> None:
+    def _run(self, task: _Task, numbers: Array, rows: Array | None, others: Sequence[Array]) -> list[Array]:
+        """Returns the sums for the other modes, if the task has any."""
         assert len(numbers) == len(self.indices) and (rows is None or len(rows) == len(self.starts) - 1)
         rows, others = None if rows is None else padded(rows), [padded(other) for other in others]
+        summed = others if task in (_Task.SUM_INTO_OTHERS, _Task.THROUGH_SLICES) else []
+        least = LEAST_THREAD_CELLS + CELLS_PER_SUM * sum(map(len, summed))
+        threads = max(1, min(_threads.get(), len(self.indices) // least))
+        sums = [libraries.aligned_zeros(threads * len(other), other.shape[1]) for other in summed]
         call = _Request(
             task,
             len(self.starts) - 1,
             len(others),
             others[0].shape[1],
             sum(other.nbytes for other in others) > CACHED_BYTES,
+            threads,
+            tuple(map(len, others)),
             *map(libraries.address, (self.starts, self.indices, numbers, rows)),
             tuple(other.ctypes.data for other in others),
             tuple(part.ctypes.data for part in sums),
         )
         libraries.load("model", "cells").run_cells(ctypes.byref(call))
+        return [part[: len(part) // threads] for part in sums]
 
 
 class WholeSlices(Cells, frozen=True, eq=False):
@@ -186,6 +204,16 @@ def denormals_flushed() -> Iterator[None]:
         yield
     finally:
         libraries.call(library, "flush_denormals", before)
+
+
+@contextlib.contextmanager
+def on_threads(count: int) -> Iterator[None]:
+    """The loops that this thread calls may use so many cores. Their results do not depend on timing."""
+    token = _threads.set(count)
+    try:
+        yield
+    finally:
+        _threads.reset(token)
 
 
 def padded(rows: Array) -> Array:

@@ -13,7 +13,7 @@ from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging.paged import mapped, pieces_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.scoring.zeros import AllCells
-from elastic_cp.model.solvers.cells import aligned, denormals_flushed
+from elastic_cp.model.solvers.cells import aligned, denormals_flushed, on_threads
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.chunks import Chunker, other_sizes
 from elastic_cp.model.solvers.steps import LEAST_STEP
@@ -96,13 +96,13 @@ class GeneralReplica:
         """Whether the latest period did. A row must not be carried on and on without a visit."""
 
     def score(self, factors: list[Array]) -> Score:
-        with turns.taken(turns.SCORES):
+        with turns.taken(turns.SCORES), on_threads(self._problem.threads):
             return block_loss.score(self._loss, self._block, self._all_cells, factors)
 
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        with turns.taken(), denormals_flushed():
+        with turns.taken(), denormals_flushed(), on_threads(self._problem.threads):
             if plan.thorough != self._problem.thorough and not self._steps.exact:  # Or they draw nothing.
                 self._start_steps(replace(self._problem, thorough=plan.thorough))
             return self._train(plan, factors, stopped)

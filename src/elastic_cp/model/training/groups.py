@@ -14,6 +14,7 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.solvers.steps import samples_zeros
+from elastic_cp.model.training.budget import least_part_of_slices
 
 ESTIMATED_PART, MOST_ESTIMATED = 1 / 16, 1 << 26
 LEAST_ESTIMATED = {False: 1 << 20, True: 1 << 22}
@@ -34,8 +35,12 @@ FEW_SLICES = 1 << 14
 
 
 def estimated_part(problem: Problem) -> float:
-    least, entries = LEAST_ESTIMATED[loss_of(problem).signed], problem.totals.nnz
-    return min(1.0, max(ESTIMATED_PART, least / entries), MOST_ESTIMATED / entries)
+    """Squares go to single slices where those are few for each shared row. A sample can then lose while the
+    tensor gains, or rest while it does. See journal/squares-on-wide-tensors.md.
+    """
+    loss, entries = loss_of(problem), problem.totals.nnz
+    part = min(max(ESTIMATED_PART, LEAST_ESTIMATED[loss.signed] / entries), MOST_ESTIMATED / entries)
+    return min(1.0, max(part, least_part_of_slices(problem) * loss.quadratic))
 
 
 def noisy_groups(problem: Problem) -> int:

@@ -17,6 +17,7 @@ import numpy as np
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling.labels import Labels, ranges_of
@@ -175,9 +176,12 @@ def is_narrow(sizes: Sequence[int], rank: int) -> bool:
 def threads_for(
     sizes: Sequence[int], total_rows: int, nodes_by_host: Sequence[int], settings: Settings
 ) -> int:
-    """How many nodes of a host should share one block, and so one replica. See journal/large-modes.md."""
+    """How many nodes of a host should share one block, and so one replica. See journal/large-modes.md.
+
+    Under a log link or with only the given cells, most of a step is outside the loops that threads share.
+    """
     shared = sum(sizes) - max(sizes)
-    if not settings.is_poisson or is_narrow(sizes, settings.rank):
+    if loss_named(settings.loss).log_link or settings.only_given or is_narrow(sizes, settings.rank):
         return 1
     wanted, most = ENTRIES_A_SHARED_ROW * shared * sum(nodes_by_host) / total_rows, min(nodes_by_host)
     return min((count for count in range(1, most) if count >= wanted and most % count == 0), default=most)

@@ -11,6 +11,8 @@ from elastic_cp.model.problem import Problem, Settings, Totals
 from elastic_cp.model.scoring import zeros
 from elastic_cp.model.search import row_groups, samples
 from elastic_cp.model.search.tournament import MOST_SEARCHERS, may_be_wide
+from elastic_cp.model.solvers.cells import CELLS_PER_SUM
+from elastic_cp.model.solvers.chunks import ENTRIES_PER_LABEL
 from elastic_cp.model.training import touched_rows
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.peaks import (
@@ -39,7 +41,7 @@ KEY_BYTES = {"integer": 5, "text": 10}
 SHARE_FOR_READING = 0.15
 """Of a host's memory. It matters where a host runs many more nodes than it has cores."""
 SHARE_FOR_REPLICAS = {True: 0.4, False: 0.8}
-"""Of a host's memory, by whether the loss is Poisson. The others use only one core for each block."""
+"""Of a host's memory, by whether the loss is Poisson. The others gain less from threads."""
 LABEL_BYTES = 96
 """While labels are gathered, to build a block or to search: each with its margin, and their copies."""
 POISSON_COPIES = (4.25, 14)
@@ -49,6 +51,8 @@ GENERAL_COPIES = (13, 26)
 """The same under the other losses."""
 LOG_LINK_COPIES = (13, 46)
 """With the sampler's tables, the pools and the conjugate gradients."""
+THREAD_COPIES = ENTRIES_PER_LABEL // CELLS_PER_SUM - 1
+"""Of a shared row under those losses, for the sums of a block's further threads."""
 SAMPLED_SCORE_COPIES = 5
 """Of a private row, which are in memory while a version is scored on a sample of the absent cells."""
 DRAW_BYTES = 100
@@ -169,6 +173,7 @@ def threads_for_room(sizes: Sequence[int], settings: Settings, nodes: int, has_b
 
 def _training_bytes(extent: Extent, grid: Grid, settings: Settings) -> int:
     private, shared = _copies(settings)
+    shared += THREAD_COPIES * (grid.threads > 1 and not settings.is_poisson)
     copies: list[float] = [shared] * len(extent.layers)
     if grid.counts[grid.slice_mode] == grid.blocks:
         copies[grid.slice_mode] = private

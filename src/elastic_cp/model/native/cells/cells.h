@@ -7,7 +7,8 @@ typedef enum { PREDICT, PREDICT_EXACTLY, SUM_INTO_SLICES, SUM_INTO_OTHERS, TIMES
 
 /* Mirrored by `_Request` in solvers/cells.py. */
 typedef struct {
-    int64_t task, slices, others, width, prefetches;
+    int64_t task, slices, others, width, prefetches, threads;
+    int64_t sizes[MOST_OTHERS]; /* Each of the `sums` has so many rows for every thread. The first get the total. */
     const int64_t *starts;
     const uint32_t *indices;
     void *numbers, *slice_rows, *rows[MOST_OTHERS], *sums[MOST_OTHERS];
