@@ -50,6 +50,8 @@ TINY_JOBS_A_NODE, TINY_S = 3, 10.0
 """More would only make each so slow that it saves its stages. One that lasts longer no longer counts."""
 SERVING_AS_JOBS = 2
 """The leader, and one node of each ledger host. Ten analysts' requests take up to two thirds of its core."""
+CHOSEN_LAST_BELOW = 0.8
+"""Of the usual speed. Every step waits for the slowest worker."""
 CROWDED_FOR_S = 30.0
 """So long after jobs ran side by side, a small one takes no more nodes than it would in company."""
 LOAN_S = 10.0
@@ -158,6 +160,10 @@ class Claim:
     """For a share, which a job does once it has looked for its input."""
     why_queued: str | None = None
     is_asleep: bool = False
+    blames: str | None = None
+    """The stalled job that its record says it waits for."""
+    is_to_blame: str | None = None
+    """While it sleeps: the one that a job ahead of it blames."""
     woken: Signal = field(default_factory=Signal)
     denied_bytes: int = 0
     """The most that it wanted on a host when it last lost its share. The next may have other hosts."""
@@ -193,6 +199,11 @@ class Claim:
     @property
     def is_stalled(self) -> bool:
         return self.record.state == "stalled"
+
+    @property
+    def is_queueing(self) -> bool:
+        """It has no stall of its own. A loan has no record that could show another's."""
+        return not self.loan and (not self.is_stalled or self.blames is not None)
 
     @property
     def workers(self) -> set[str]:
@@ -249,7 +260,7 @@ class Allocation:
     def leave(self, claim: Claim) -> None:
         self._line.pop(claim.record.id, None)
         claim.share, claim.waits, claim.why_queued, claim.memory = None, False, None, {}
-        claim.is_asleep = False
+        claim.is_asleep, claim.blames = False, None
         self._freed.notify()
         self._sort_soon()
 
@@ -374,6 +385,11 @@ class Allocation:
         others = {node.machine for node in self._members.usable() if node.works and node not in left_out}
         return silent if len(others) >= 2 else set()
 
+    def _lagging(self, everyone: Share) -> set[str]:
+        """Machines that were slower than usual in earlier jobs, if there are many to choose from."""
+        usual = self._members.speeds.usual if placement.spare_count(everyone.workers) else {}
+        return {machine for machine, share in usual.items() if share < CHOSEN_LAST_BELOW}
+
     def everyone(self, claim: Claim) -> Share:
         """For a job that has no share yet."""
         silent, passed_over = self.silent(claim), self.passed_over(claim.record.id)
@@ -420,7 +436,7 @@ class Allocation:
         if claim.is_tiny:
             tiny = _jobs_by_node([each for each in alike if each.is_tiny and now() - each.began_at < TINY_S])
             full.update(node for node, jobs in tiny.items() if jobs + (node in serving) >= TINY_JOBS_A_NODE)
-        ranked = _ranked(claim, self._in_order[1], small_jobs, taken, serving, full)
+        ranked = _ranked(claim, self._in_order[1], small_jobs, taken, serving, full, self._lagging(everyone))
         ranked.sort(key=passed_over.__contains__)
         ranked.sort(key=self.silent(claim).__contains__)
         workers = [node for node in ranked if node.works][: min(most, max(len(claim.workers), wanted))]
@@ -464,31 +480,35 @@ class Allocation:
         return Loan(share.workers if share else None)
 
     async def until_worth_asking(self, claim: Claim) -> None:
+        """Or until a sleeping job has a stall to show, or to take back."""
         self._sort_soon()
         await self.until_changed()
-        await claim.woken.until(lambda: not claim.is_asleep)
+        await claim.woken.until(lambda: not claim.is_asleep or claim.is_to_blame != claim.blames)
 
     def _sort_soon(self) -> None:
         if self._sorting is None:
             self._sorting = asyncio.get_running_loop().call_later(REST_S_A_JOB * len(self._line), self._sort)
 
     def _sort(self) -> None:
-        """Says which waiting jobs sleep. None does while a running one is stalled, which all must show."""
+        """Says which waiting jobs sleep. If all asked, each change would cost the square of their number."""
         self._sorting, line = None, self._line.values()
         most = sum(node.works for node in self._members.usable())
         served = {each.ticket.party for each in line if each.share}
-        may_sleep = not any(each.share and each.is_stalled for each in line)
-        asking: list[tuple[Claim, str]] = []
+        asking: list[Claim] = []
         for claim in sorted(
             (each for each in line if each.waits and not each.share), key=attrgetter("order")
         ):
-            why = None
-            if may_sleep and len(asking) >= FIRST_IN_LINE and not (claim.loan or claim.is_stalled):
-                why = next((text for each, text in asking if _is_before(each, claim, served, most)), None)
-            if why is None:
-                asking.append((claim, _whose_turn_is_first(claim)))
+            ahead = None
+            if len(asking) >= FIRST_IN_LINE and claim.is_queueing:
+                queueing = (each for each in asking if each.is_queueing)
+                ahead = next((each for each in queueing if _is_before(each, claim, served, most)), None)
+            claim.is_asleep = ahead is not None
+            if ahead:
+                claim.why_queued, claim.is_to_blame = _whose_turn_is_first(ahead), ahead.blames
+            else:
+                asking.append(claim)
+            if not ahead or claim.is_to_blame != claim.blames:
                 claim.woken.notify()
-            claim.is_asleep, claim.why_queued = why is not None, why or claim.why_queued
 
     async def until_changed(self) -> None:
         await first(self._freed.wait(LONGEST_PAUSE_S), self._members.changed.wait())
@@ -626,11 +646,12 @@ def _ranked(
     large: Counter[str],
     serving: set[str],
     full: set[str],
+    lagging: set[str],
 ) -> list[Member]:
     """Small jobs crowd the other nodes before they share one with a large job, and slow all of it."""
     had, holders = claim.workers, claim.listed.holders
 
-    def busyness(node: str) -> tuple[int, ...]:
+    def busyness(node: str, machine: str) -> tuple[int, ...]:
         is_crowded, jobs = (
             small[node] >= MOST_SMALL_JOBS_A_NODE,
             small[node] + SERVING_AS_JOBS * (node in serving),
@@ -642,10 +663,11 @@ def _ranked(
             large[node],
             jobs,
             node in serving,
+            machine in lagging,
             node not in holders,
         )
 
-    return sorted(nodes, key=lambda node: busyness(node.id))
+    return sorted(nodes, key=lambda node: busyness(node.id, node.machine))
 
 
 def _is_large(claim: Claim, most: int) -> bool:
