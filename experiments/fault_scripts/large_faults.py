@@ -58,6 +58,11 @@ POINTS = {
 }
 FAULTS = ["trapped", "trapped", "leader", "two", "machine", "two-machines", "empty", "client"]
 FAULTS += ["pause-trapped", "pause-leader"]
+OPTIONS = {
+    "tall": "--grid 11x1x1x1",
+    "wide": "--grid 6x1x1 --public item",
+    "wide-gaussian": "--public item --loss gaussian --time-limit 25",
+}
 SHORTFALL = 0.02
 
 
@@ -149,8 +154,7 @@ def main(folder, seed, seconds, kind):
                 subprocess.run([*COMMAND, "generate", data, *words], check=True)
             else:
                 write_wide(data, seed * 2 + week)
-        options = "--rank 16 " + ("--grid 11x1x1x1" if is_tall else "--grid 6x1x1 --public item")
-        options += " --loss gaussian --time-limit 25" * kind.endswith("gaussian")
+        options = f"--rank 16 {OPTIONS[kind]}"
 
         def trial(number, is_warm, point, fault):
             home, flaws, name = bed.data / f"trial-{number}", [], f"trial-{number}"
