@@ -95,6 +95,8 @@ Only one generation halves the cost, and it loses over 0.3% on `lines`. We had e
 
 ## What stands in the way
 
+The two points on `gaussian` and the fits that ended as `stopped` were [taken up later](squares-on-wide-tensors.md).
+
 - On 499 machines at `657ee745`, gathering the samples took 1.5 to 2.0 s of the search's 5.0 to 5.6, with 0.6 to 0.9 s of processor time. Each later generation took 1.05 s. A trial needs the common sample only at its end, but a searcher takes its contrast and its hubs from it first.
 - On the wide tensors, loading and training are now over half of the command.
 - `three-large` has nothing for the Gaussian loss to find: the fit is 0.00006. Neither commit converged in 45 s, and a run of this one had not in eight minutes.

@@ -1,0 +1,89 @@
+# Squares on wide tensors, and threads for the other losses
+
+Figures are at rank 16 on four cores of a very busy machine, so seconds vary by twice. "Before" is db07b823.
+
+## A Gaussian fit with almost nothing to explain did not end
+
+On `three-large` the best components are a few busy users, items and tags. A trace at 10 million nonzeros showed the progress estimate *losing* for 30 passes.
+It covered 42% of the slices, and components were moving to slices outside it. Each loss dropped the momentum. The estimate put the fit at 0.000434 where it was 0.000378.
+
+Exact steps tell every slice's loss in passing. So the estimate now has at least 160 slices for each row of the longest shared mode, the bound that a cold fit's first share already had.
+
+| One seed, in one process | Exchanges |
+|---|---|
+| The sample | Over 100 |
+| **Every slice** | 73 |
+| And groups held against a tenth of the mean gain, as in the audit | 57 |
+
+At 30 million, the command then converged in 125 exchanges and 54 s. With that floor it took 177, from another start, so the stopping rule was left alone. It is still a long fit: the whole is flat
+after 70 passes, while single groups go on moving. Under `huber`, watching every slice took 161 exchanges against 153, and would keep a drawn cell for every entry. So it still watches a sample.
+
+**Not mended.** One of three seeds at 6 million said "converged", and the audit then gained 36% on a 512th and 0.13% overall. It does the same with the sample, so we take it for a saddle. The other two left 2.4% and 1.1%.
+
+## It also ended lower
+
+The first trials' scores differ by a tenth there, and a wide tensor had only one generation. Fits are in millionths, after 12 exchanges, for two seeds.
+
+| Search | Fit | Processor seconds |
+|---|---|---|
+| One generation | 376, 414 | 4 |
+| On all rows | 382, 399 | 15 |
+| On the whole tensor | 413, 397 | 8 |
+| **Three generations** | 417, 419 | 6 |
+
+We had blamed the rows that a searcher drops. Where trials agree, as on `skewed-three`, the search still ends after one or two generations.
+
+## A block's threads under the other losses
+
+Wall and processor nanoseconds a nonzero for the sums into the shared rows. One thread takes 11 to 12.
+
+| | Two threads | Four |
+|---|---|---|
+| Each thread picks the cells of its own rows, one mode at a time | 17, 27 | 17, 37 |
+| The same in runs of 8,192 cells (`experiments/threads_that_own_rows.patch`) | 11, 21 | 7, 26 |
+| **Each has its own sums**, and at most four do | 6.5, 12 | 4.8, 16 |
+
+Only the native loops use threads. That is enough, since every replica used to repeat the work on all shared rows. One run each on `wide-three`, with four blocks and then one:
+
+| Loss | Seconds an exchange | GB | Shares by default |
+|---|---|---|---|
+| `gaussian` | 0.16 → 0.13 | 1.11 → 0.69 | Yes |
+| `huber` | 0.20 → 0.22 | 1.28 → 0.75 | Yes |
+| `negative-binomial` | 0.48 → 0.58 | 1.62 → 0.86 | Yes |
+| `poisson-log` | 3.1 → 4.8 | 1.86 → 0.83 | No |
+
+A lone searcher took 10 s for twelve trials where four took 4 s, so one with threads makes six. Its search is still twice as long as before.
+
+## The memory of `skewed-three` was the search's
+
+Its blocks have enough entries that five nodes do not share one, under any loss. Training took 2.0 GB, and the five searchers 3.1. Each kept its samples' indices twice,
+and sorted with temporary arrays of 16 bytes an entry. Cells now use 32-bit indices in place, and a native counting sort has replaced NumPy's.
+
+## Whole commands
+
+Under `gaussian`, in turns, with seeds 1 to 3. The second tensor is `wide_tensors.py --shape 400000 200000 150000 --rows 8000000 --power 1.2`.
+
+| | Seconds | GB | Fit |
+|---|---|---|---|
+| `skewed-three`, 30 million, five nodes | 15, 11, 18 → 14, 12, 16 | 3.12–3.16 → 2.39–2.48 | 0.7795–0.7796 → 0.7796 |
+| 400,000 × 200,000 × 150,000 | 28, 11, 73 → 15, 15, 35 | 2.0–2.1 → 1.0–1.1 | 0.0248–0.0251 → 0.0250–0.0252 |
+| `three-large`, 10 million | 27, 28, 28 → 31, 24, 32 | 1.0–1.1 → 1.0 | 402, 421, 422 → 420, 422, 422 millionths |
+
+On 16 nodes the second took 1.7 GB in place of 6.6, in one run.
+
+## Weak patterns that "ended as stopped"
+
+We looked for a fault in the stopping rule. But it was the tests that stopped those fits, after 400 exchanges, where a job allows 3,000 passes. Left alone, all 177 fits of the four cases converged and passed the audit,
+131 of them from the shorter search. The longest took 626 exchanges. They creep past saddles: without the closer look at small groups, one ended after 184 exchanges in place of 580, and 1.5% lower.
+The tests now run to the job's limit, and bound the median.
+
+## Who still holds all rows of a shared mode
+
+This is from reading the code. In a `poisson` fit with default settings, no node does for the search, a warm start, the score or the export, unless its block touches over three quarters of them.
+
+| Who | When |
+|---|---|
+| Every block | Under the other losses, `--unknown`, `tied` and `assign`. Squares move the rows that a block does not touch, so owners would have to make that move. Not built. |
+| The owners, at the start | With `--fix`, or where a warm start's labels are respelled |
+| The client | To number a warm start's components |
+| Loading nodes and searchers | They hold all labels and margins, but not the rows. |
