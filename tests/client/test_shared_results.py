@@ -13,7 +13,7 @@ def test_a_nodes_file_is_as_open_as_the_clients_folder(tmp_path):
     for name in (shard_renderer.RESULT, shard_renderer.UNFINISHED):
         (tmp_path / name).mkdir()
         (tmp_path / name).chmod(0o770)
-    shard_renderer.write_staged(tmp_path, "part", b"rows")
+    shard_renderer.write_staged(tmp_path, "part", b"rows", {})
     assert stat.S_IMODE((tmp_path / shard_renderer.RESULT / "part").stat().st_mode) == 0o660
 
 
@@ -35,3 +35,13 @@ def test_an_erasure_keeps_every_files_owner_and_mode(result):
     before = access()
     erase(result, {"rider": ["secret-1"]})
     assert access() == before
+
+
+@pytest.mark.parametrize(("is_own_disk", "sizes"), [(True, [4, 8, 10]), (False, [10])])
+def test_a_file_on_the_nodes_own_disk_keeps_to_its_allowance(tmp_path, monkeypatch, is_own_disk, sizes):
+    for name in (shard_renderer.RESULT, shard_renderer.UNFINISHED):
+        (tmp_path / name).mkdir()
+    synced, device = [], tmp_path.stat().st_dev + (not is_own_disk)
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_size))
+    shard_renderer.write_staged(tmp_path, "part", b"0123456789", {device: 4})
+    assert synced == sizes and (tmp_path / shard_renderer.RESULT / "part").read_bytes() == b"0123456789"

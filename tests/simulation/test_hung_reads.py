@@ -213,7 +213,7 @@ async def test_input_is_not_called_missing_while_a_listing_hangs(world):
 def test_an_export_gets_round_a_node_whose_view_of_the_result_folder_hangs(monkeypatch):
     world, files, waiting, hung = World(0, 4, 1), {}, [], {"m1"}
 
-    def write_staged(staging, path, data):
+    def write_staged(staging, path, data, _):
         if (place := world.place(asyncio.get_running_loop().name)).machine in hung:
             place.threads.hold(waiting)
         else:

@@ -27,7 +27,7 @@ from elastic_cp.cluster.processes.node_log import log_to
 from elastic_cp.cluster.processes.own_memory import resident_bytes
 from elastic_cp.cluster.processes.run_queue import ask_kernel
 from elastic_cp.cluster.processes.threads import ThreadPools
-from elastic_cp.cluster.storage import bookmarks, disk, reserve
+from elastic_cp.cluster.storage import bookmarks, disk, files, reserve
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.ports import Bookmark, Host, Ledger, Member, Network, Request
@@ -108,6 +108,7 @@ def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Networ
         release_memory=Collector().release_memory,
         resident_bytes=resident_bytes,
         disk_bytes=shutil.disk_usage(me.data_dir).total,
+        unsynced_bytes={os.stat(me.data_dir).st_dev: files.unsynced_share(plan.nodes_on_host)},
         declared=config.file.declaration(),
         mounts=mounts.table,
         speed=threads.speedometer.read,

@@ -31,6 +31,10 @@ def make_folder(folder: Path) -> None:
         sync(folder.parent)
 
 
+def unsynced_share(writers: int) -> int:
+    return max(FEWEST_SYNCED_BYTES, UNSYNCED_BYTES // writers)
+
+
 def write_temporary(
     folder: Path,
     data: bytes | memoryview,
@@ -39,7 +43,7 @@ def write_temporary(
     before_part: Callable[[], None] = lambda: None,
 ) -> Path:
     """A new private file in `folder` whose contents are durable. `writers` may be using the disk at once."""
-    step = max(FEWEST_SYNCED_BYTES, UNSYNCED_BYTES // writers)
+    step = unsynced_share(writers)
     descriptor, name = tempfile.mkstemp(dir=folder, prefix=".writing-")
     try:
         with open(descriptor, "wb") as file:

@@ -4,6 +4,7 @@ import contextlib
 import os
 import secrets
 import sys
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
@@ -99,7 +100,7 @@ class Renderer:
                     drafts.write(staging, path, data)
             else:
                 check_allowed(staging, self._host.data_folders)
-                write_staged(Path(staging), path, data)
+                write_staged(Path(staging), path, data, self._host.unsynced_bytes)
 
         try:
             await self._watchdog.watch(
@@ -110,7 +111,9 @@ class Renderer:
         return True
 
 
-def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
+def write_staged(
+    staging: Path, path: str, data: bytes | memoryview, unsynced_bytes: Mapping[int, int]
+) -> None:
     """Makes `<staging>/result/<path>` whole and durable, or leaves it alone.
 
     It creates no folder, so a writer that wakes from a pause cannot add to a result that has been moved into
@@ -123,18 +126,20 @@ def write_staged(staging: Path, path: str, data: bytes | memoryview) -> None:
     with unfinished.open("xb") as file:
         with contextlib.suppress(OSError):  # Some drives have no modes.
             os.fchmod(file.fileno(), target.parent.stat().st_mode & 0o666)  # By the client's umask.
-        write_out(file, data)
+        write_out(file, data, unsynced_bytes.get(os.fstat(file.fileno()).st_dev, sys.maxsize))
     unfinished.replace(target)
 
 
-def write_out(file: BinaryIO, data: bytes | memoryview) -> None:
-    """Durably. A large part then leaves the page cache, so that the next one takes its pages.
+def write_out(file: BinaryIO, data: bytes | memoryview, step: int = sys.maxsize) -> None:
+    """Durably, `step` bytes at a time. A large part then leaves the page cache, so that the next one takes its pages.
 
     A virtual machine's fresh pages took 8 s a gigabyte, on the cores that its network needed.
     """
-    file.write(data)
-    file.flush()
-    os.fsync(file.fileno())
+    view = memoryview(data).cast("B")
+    for start in range(0, max(len(view), 1), step):
+        file.write(view[start : start + step])
+        file.flush()
+        os.fsync(file.fileno())
     if len(data) >= UNCACHED_BYTES and sys.platform == "linux":
         with contextlib.suppress(OSError):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

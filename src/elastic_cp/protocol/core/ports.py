@@ -234,6 +234,8 @@ class Host:
     """The memory that the node's process has, without files that are mapped."""
     disk_bytes: int = 1 << 60
     """The size of the file system that holds the node's files, when the node started."""
+    unsynced_bytes: Mapping[int, int] = field(default_factory=dict)
+    """By device, how much the node may write between two syncs. Only its own disk has a limit."""
     declared: Declaration = field(default_factory=Declaration)
     """What the cluster file says of the data folders on disks."""
     mounts: Callable[[], Mapping[str, str]] = dict
