@@ -131,7 +131,7 @@ def write_staged(
 
 
 def write_out(file: BinaryIO, data: bytes | memoryview, step: int = sys.maxsize) -> None:
-    """Durably, `step` bytes at a time. A large part then leaves the page cache, so that the next one takes its pages.
+    """Durably, in steps. A large part then leaves the page cache, so that the next one takes its pages.
 
     A virtual machine's fresh pages took 8 s a gigabyte, on the cores that its network needed.
     """
