@@ -1,5 +1,6 @@
 """Gathers rows of input into distinct cells, compactly, a bucket at a time."""
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -21,6 +22,8 @@ _GROUP_BITS = 10
 _SLOTS_A_ROW = 4
 CELLS_AT_ONCE = 1 << 18
 """Fewer, and threads queue for the interpreter lock; more, and the arrays leave the cache."""
+_NARROW_ROWS, _NARROW_CELLS = 1 << 16, 1 << 14
+"""The same two for a single thread, whose bucket then stays in its core's cache with the factor's rows."""
 
 
 @dataclass(frozen=True)
@@ -40,9 +43,13 @@ class CellBuckets:
     its value if that is a count that fits into the bits left over.
     """
 
-    def __init__(self, shape: Sequence[int], rows: int, least_buckets: int) -> None:
-        self._ranges = min(max(math.ceil(rows / _ROWS_A_BUCKET), least_buckets), _MOST_RANGES)
-        self.count = self._ranges + _SPREAD - 1
+    def __init__(self, shape: Sequence[int], rows: int, least_buckets: int, *, narrow: bool = False) -> None:
+        """`narrow` buckets are for one thread that holds all the rows. They spread no label."""
+        rows_a_bucket, self._spread, self._cells_at_once = (
+            (_NARROW_ROWS, 1, _NARROW_CELLS) if narrow else (_ROWS_A_BUCKET, _SPREAD, CELLS_AT_ONCE)
+        )
+        self._ranges = min(max(math.ceil(rows / rows_a_bucket), least_buckets), _MOST_RANGES)
+        self.count = self._ranges + self._spread - 1
         self._long_size = max(shape)
         self._by_size = sorted(range(len(shape)), key=lambda mode: -shape[mode])
         places, word, free_bits = [], 0, _KEY_BITS
@@ -56,7 +63,7 @@ class CellBuckets:
         self._layout = np.array(places, np.int64), len(shape), self._words
 
         # A bucket holds a narrow range of the long mode, so the top bits that differ make its groups.
-        long_rows = min(math.ceil(self._long_size * _SPREAD / self._ranges), self._long_size)
+        long_rows = min(math.ceil(self._long_size * self._spread / self._ranges), self._long_size)
         shift = max(places[0][1] + (long_rows - 1).bit_length() - _GROUP_BITS, 0 if word else free_bits)
         self._grouping = np.array([self._words, free_bits, shift, 2**_GROUP_BITS], np.int64)
 
@@ -68,7 +75,7 @@ class CellBuckets:
         """Keeps only the rows of the wanted buckets. The indices must lie within the shape."""
         columns = [np.ascontiguousarray(indices[mode], np.int64) for mode in self._by_size]
         buckets, rows = np.empty(len(values), np.uint16), np.zeros(self.count, np.int64)
-        spreading = self._long_size, self._ranges, columns[1], _SPREAD
+        spreading = self._long_size, self._ranges, columns[1], self._spread
         _call("choose_buckets", columns[0], *spreading, len(values), buckets, rows)
         rows[: wanted.start] = rows[wanted.stop :] = 0
         starts = offsets_of(rows)
@@ -87,13 +94,32 @@ class CellBuckets:
 
     def cells(self, batches: "Batches", bucket: int) -> Iterator[tuple[list[Array], Array]]:
         """The bucket's cells, some at a time: one array of indices a mode, and their sums, which may be 0."""
-        records = self._summed_records(batches, bucket)
-        for start in range(0, len(records), CELLS_AT_ONCE):
-            some = records[start : start + CELLS_AT_ONCE]
-            indices, values = np.empty((len(self._by_size), len(some)), np.int64), np.empty(len(some))
-            count = _call("unpack", *self._layout, some, len(some), indices, values)
-            by_mode = dict(zip(self._by_size, indices[:, :count], strict=True))
-            yield [by_mode[mode] for mode in sorted(by_mode)], values[:count]
+        for records in itertools.starmap(self._summed_records, self._parts(batches, bucket)):
+            for start in range(0, len(records), self._cells_at_once):
+                some = records[start : start + self._cells_at_once]
+                indices, values = np.empty((len(self._by_size), len(some)), np.int64), np.empty(len(some))
+                count = _call("unpack", *self._layout, some, len(some), indices, values)
+                by_mode = dict(zip(self._by_size, indices[:, :count], strict=True))
+                yield [by_mode[mode] for mode in sorted(by_mode)], values[:count]
+
+    def _parts(self, batches: "Batches", bucket: int) -> Iterator[tuple["Batches", int]]:
+        """A narrow bucket that holds much of the tensor is spread only now, to bound its records."""
+        spans = [
+            (own, slice(*own.starts[bucket : bucket + 2])) for own in batches.packed if self._spread == 1
+        ]
+        if sum(span.stop - span.start for _, span in spans) <= _ROWS_A_BUCKET:
+            yield batches, bucket
+            return
+        word, shift, bits = self._layout[0][1].tolist()
+        parts = min(_SPREAD, 2**bits)
+
+        def part_of(own: Packed, span: slice, part: int) -> Packed:
+            rows = span.start + np.flatnonzero(own.keys[span, word] >> shift & (parts - 1) == part)
+            values = None if own.values is None else own.values[rows]
+            return Packed(np.array([0, len(rows)], np.int64), own.keys[rows], values)
+
+        for part in range(parts):
+            yield Batches([part_of(own, span, part) for own, span in spans]), 0
 
     def _summed_records(self, batches: "Batches", bucket: int) -> Array:
         source = self._grouping, batches.structs, len(batches.structs), bucket
@@ -115,7 +141,7 @@ class Batches:
     """One or more packed batches, as the native loops read them."""
 
     def __init__(self, batches: Sequence[Packed]) -> None:
-        self._kept_alive = batches
+        self.packed = batches
         self.structs = np.array(
             [(*map(address, (b.starts, b.keys, b.values)), _value_bytes(b)) for b in batches], np.uint64
         )

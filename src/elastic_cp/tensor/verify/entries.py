@@ -38,10 +38,12 @@ def comparable(labels: pa.Array, mode: Mode) -> pa.Array:
 class Entries:
     """Packs rows by bucket, and sums each bucket's repeats. Several threads may use it at once."""
 
-    def __init__(self, modes: Sequence[Mode], labels: Sequence[pa.Array], rows: int, threads: int) -> None:
-        """`labels` are the factors', and `rows` is roughly how many will come."""
+    def __init__(
+        self, modes: Sequence[Mode], labels: Sequence[pa.Array], rows: int, threads: int | None
+    ) -> None:
+        """`labels` are the factors', and `rows` is roughly how many will come. A range has no `threads`."""
         self._modes, self._lookups = modes, list(map(RowLookup, map(comparable, labels, modes)))
-        self.buckets = CellBuckets(list(map(len, labels)), rows, least_buckets=2 * threads)
+        self.buckets = CellBuckets(list(map(len, labels)), rows, 2 * (threads or 1), narrow=threads is None)
 
     def packed(self, batch: Batch, wanted: range, place: str) -> Packed:
         """The rows of the wanted buckets. `place` names the batch's file."""

@@ -19,8 +19,8 @@ from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.verify.buckets import Packed
 from elastic_cp.tensor.verify.entries import Entries, comparable
 
-_TILE_ROWS = 1 << 12
-"""Columns are turned into rows in tiles, which stay in the cache."""
+_TILE_ROWS = (1 << 11) + 16
+"""Columns are turned into rows in tiles, which stay in the cache. A power of two would share its sets."""
 
 
 class Excerpt(msgspec.Struct, frozen=True, eq=False):
@@ -51,15 +51,20 @@ class Rows(msgspec.Struct, frozen=True, eq=False):
 
     @staticmethod
     def read(groups: Groups, rank: int, mode: Mode) -> "Rows":
-        names, labels, tiles = [f"c{number}" for number in range(rank)], [], []
+        names, labels, tables = [f"c{number}" for number in range(rank)], [], []
         for source, number in groups:
             with pq.ParquetFile(source) if isinstance(source, str) else source.opened() as file:
                 table = file.read_row_group(number, [LABEL, *names], use_threads=False)
             labels.append(Labels.from_arrow(comparable(table[LABEL].combine_chunks(), mode)))
-            columns = [as_numpy(table[name].combine_chunks()) for name in names]
-            for first in range(0, len(table), _TILE_ROWS):
-                tiles.append(np.array([own[first : first + _TILE_ROWS] for own in columns]).T.copy())
-        return Rows(Labels.concatenate(labels), np.concatenate(tiles))
+            tables.append([as_numpy(table[name].combine_chunks()) for name in names])
+        number_type = np.result_type(*{own.dtype for columns in tables for own in columns})
+        rows, at = np.empty((sum(map(len, labels)), rank), number_type), 0
+        for columns in tables:
+            for first in range(0, len(columns[0]), _TILE_ROWS):
+                tile = np.array([own[first : first + _TILE_ROWS] for own in columns]).T
+                rows[at : at + len(tile)] = tile
+                at += len(tile)
+        return Rows(Labels.concatenate(labels), rows)
 
 
 class Model(msgspec.Struct, frozen=True, eq=False):
@@ -100,7 +105,7 @@ class RangeSummer:
         """`rows` is roughly how many will come."""
         self._model, self._long, self._loss = model, long, loss_named(model.loss, model.epsilon)
         self._factors = [*model.others[: model.long_mode], long, *model.others[model.long_mode :]]
-        self._entries = Entries(model.modes, [own.labels.to_arrow() for own in self._factors], rows, 1)
+        self._entries = Entries(model.modes, [own.labels.to_arrow() for own in self._factors], rows, None)
         self._packed: list[Packed] = []
         self._mask = model.mask
         if model.mask and long.places is not None:
