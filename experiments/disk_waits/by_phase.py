@@ -54,7 +54,7 @@ def report(weekly):
         print(f"{min(starts):.1f}-{max(starts):.1f}")
 
 
-refresh.Weekly.show_spans = lambda weekly: len(weekly.taps) > 8 and report(weekly)
+refresh.Weekly.show_spans = lambda weekly: len(weekly.taps) > weekly._args.weeks and report(weekly)
 refresh.show = lambda name, figures: print(name, figures["seconds"] if "seconds" in figures else figures)
 Path(os.environ["SLOW_CALLS"]).write_text("")
 threading.Thread(target=sample, daemon=True).start()

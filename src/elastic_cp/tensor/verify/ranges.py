@@ -19,8 +19,8 @@ from elastic_cp.tensor.source import Batch, Mode
 from elastic_cp.tensor.verify.buckets import Packed
 from elastic_cp.tensor.verify.entries import Entries, comparable
 
-_TILE_ROWS = (1 << 11) + 16
-"""Columns are turned into rows in tiles, which stay in the cache. A power of two would share its sets."""
+_TILE_ROWS = 1 << 12
+"""Columns are turned into rows in tiles, which stay in the cache."""
 
 
 class Excerpt(msgspec.Struct, frozen=True, eq=False):
