@@ -28,6 +28,7 @@ def expected(
     multiline: later_input.Multiline = False,
     count_rows: later_input.CountRows = False,
     cluster: Annotated[str | None, Option(help="Have this cluster's nodes read --beside.")] = None,
+    lookup: later_input.Lookup = None,
     as_json: p.Json = False,
 ) -> None:
     """Write what the model expects in each cell of some modes, as if every cell had been observed."""
@@ -48,6 +49,7 @@ def expected(
             multiline=multiline,
             count_rows=count_rows,
             cluster=cluster,
+            lookup=p.files_by_mode("--lookup", lookup) if lookup else None,
         )
     for note in notes:
         say(str(note.message))
@@ -146,6 +148,8 @@ def changes(
     )
     if after:
         say(f"{_span(after)} against the same weekdays of {_span(before)}")
+    if (least := float(table.schema.metadata[api.LEAST_CHANGE.encode()])) < 1:
+        say(f"a change cannot be told if it is under about {max(least, 0.01):.0%}, or more in small counts")
     if as_json:
         return answer_json(table.to_pylist())
     if not (listed := table.filter(table[api.LISTED]).to_pylist()):
