@@ -142,4 +142,4 @@ The last run left three things that only the full size can show. Does `verify` c
 | | 13.8 | 2.1 | 1.0 | 2.4 | **1.1** | 0.6 | 4.1 | 0.8 | 0.3 |
 | | 16.4 | 2.1 | 1.0 | 2.2 | **2.2** | 0.6 | 4.0 | **3.5** | 0.0 |
 
-The export now lies within the save. But five of the six lose 1.5 to 4.3 s in the bold phases, which `fe49e0b7` does not. Both the build and the save wait for synced files while other files are being written: the week's copies in the first, and the result in the second. [The disk's queue](the-disks-queue.md) has the cause, and what was mended. Beyond it stand two whole passes of 2.7 s, and 2.8 s for the data path's own loops, which together are already 0.3 of the start's time.
+The export now lies within the save. But five of the six lose 1.5 to 4.3 s in the bold phases, which `fe49e0b7` does not. Both the build and the save wait for synced files while other files are being written: the week's copies in the first, and the result in the second. So we suspect the one disk's queue, but have not measured it. That is the next thing to mend. Beyond it stand two whole passes of 2.7 s, and 2.8 s for the data path's own loops, which together are already 0.3 of the start's time.
