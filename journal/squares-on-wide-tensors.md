@@ -15,7 +15,7 @@ Exact steps tell every slice's loss in passing. So the estimate now has at least
 | **Every slice** | 73 |
 | And groups held against a tenth of the mean gain, as in the audit | 57 |
 
-At 30 million, the command then converged in 125 exchanges and 54 s. With that floor it took 177, from another start, so the stopping rule was left alone. It is still a long fit: the whole is flat
+At 30 million, the command then converged in 125 exchanges and 54 s. Before, it was stopped after 334 and 150 s, at a fit 5% lower. With that floor it took 177, from another start, so the stopping rule was left alone. It is still a long fit: the whole is flat
 after 70 passes, while single groups go on moving. Under `huber`, watching every slice took 161 exchanges against 153, and would keep a drawn cell for every entry. So it still watches a sample.
 
 **Not mended.** One of three seeds at 6 million said "converged", and the audit then gained 36% on a 512th and 0.13% overall. It does the same with the sample, so we take it for a saddle. The other two left 2.4% and 1.1%.
