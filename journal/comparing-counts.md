@@ -47,9 +47,42 @@ So each block now looks at its 128 busiest cards, and the sums carry the most th
 
 **Few weeks get a prior.** Nothing in two weeks shows how much a fare varies from week to week. A spread of 2% over the root of the earlier weeks is added to the measured one, and among few labels their own spread up to 5%. It decides only what is listed: in the intervals it would make those of random halves hold always. Adding it, rather than taking the larger, brought `lines` from 5.8% to 0.8%, together with 128 cards for 64. It costs power after one week: a move of 15% in 20,000 taps is found in 93% of weeks with counting noise alone and in 38 to 94% otherwise, where it was 82 to 100%. Applied to single days too, it hid a network's closed hour, so it is only for whole weeks.
 
+## Cards that the modes leave out
+
+Without a mode of cards nobody counts the busiest, and `lines` listed some card's move in 23% of unchanged weeks, and in 59% after one earlier week. This was tuned on the seeds 0 to 119, of 2,000 riders at 60 stations, and on fewer of 20,000 riders and of 300 stations.
+
+| Option | Verdict |
+|---|---|
+| Count the cards all the same, by station and by one of 64 hashed groups | It is the only exact one, and was not built. A fit without cards is quick because it [never unpacks them](counting-cells-where-they-lie.md), and files would need a new field in every row. |
+| Ask the input again, for the listed stations | Not built. A report has no input, and a card that has gone is in the earlier week's. |
+| A move must exceed the root of the total's lasting variance | Worked through: it is about 19 deviations of a mean station, in any feed whose riders change. |
+| **Measure the tail, and ask that much more of a move that one card could make** | Chosen |
+
+**With four earlier weeks the tail can be seen.** We had looked at each week against the others, where a card that stays is no outlier. From one week to the next it is. The middle step's largest deviate is 5.5 in `lines` and 4.0 with 20,000 riders, against 2.5 to 2.7 in the other kinds of `generate` and in the bikes. That took 26% to 3%.
+
+**With fewer it cannot.** One step of 60 stations is too little. What shows is that many stations move either way by more than their days explain: 10 times the variance in `lines`, 1.2 in `generate`'s default and 0.9 in the bikes. But `--kind neighbourhoods`, which has no such cards, has 8, and Hangzhou about as much. So it is a precaution that costs power. After one week, a fall of 30% at a busy station of `neighbourhoods` is found about half the time, where it was 72%. In `lines` of 2,000 riders it is found in 3%, where it was 62%, beside 59% of false reports.
+
+| Step, after one earlier week | Lists anything |
+|---|---|
+| None | 59% |
+| The root of that ratio, by the median station | 17% |
+| The ratio itself | 9% |
+| By the third station from each end | 4% |
+| Through fits, where fares, components and new patterns were still judged as before | 8 of 30 |
+| With one tail for all of a report's tables | 2 of 30 |
+
+Three limits keep it from hiding true changes. A move of over 15,000 taps a week, a closure and a new label are judged as before. Some stations must have risen and some fallen, or the uneven fall of a fare would hide itself. And it applies only where the input has a column of cards, so that one word gives the sharper answer. Public feeds such as Hangzhou's have none, and there we would have given up true changes for good.
+
+On the seed 104729, 8% and 6% of 100 weeks list anything. On the seeds that were tuned on, most of what is left is a station that one card all but closed, or a move beyond that bound. With only seven riders a station, 17 to 23% remain.
+
+## The smallest change that can be told
+
+After one week, "none of these changed" read as if nothing had. The verdict's threshold is now turned into a share of each label's count, and the report and `changes` give the smallest. A test moves stations by three quarters and five quarters of it.
+
 ## What is left
 
-- A fit without a mode of cards cannot tell one busy card from many riders.
+- An input without cards cannot tell one busy card from many riders.
+- `anomalies` shares the verdict and `period_of`, but keeps its own rules for what it compares. They are no copy: it judges hours, so it sets aside a day that lacks a few, and it has both inputs, so it tries a filter on the rows where a report can only compare the options. One rule for both would change what each lists or refuses. What was there twice, the laying of dates into weeks, is now `week_numbers`.
 - Halves of two of Hangzhou's weeks get intervals that always hold. They allow for how the weeks differ, which both halves share.
 - A move of 18% in Hangzhou is found half the time against two weeks. Its last weeks lead up to the Spring Festival, and the stations' own changes there have a deviation of 3 to 5%.
 
@@ -98,7 +131,7 @@ These figures are of seeds that the method was not tuned on, though both real fe
 | The same with `--kind neighbourhoods` | 2, 4 | 96, 95 | | |
 | With `--kind lines`, where one card can have thousands of taps | 0, 2 | 94, 92 | | |
 
-The rows of `generate` were measured before a busy card widened the intervals. The size is the observed change, so it is off by as much as the week itself varies. One earlier week cannot show a variation that all stations share from week to week, so its intervals lack that. Without a mode of cards, `lines` lists a real move of some busy card in **23%** of weeks, and in **59%** after one earlier week.
+The rows of `generate` were measured before a busy card widened the intervals. The size is the observed change, so it is off by as much as the week itself varies. One earlier week cannot show a variation that all stations share from week to week, so its intervals lack that. [The manual](../docs/comparing.md#how-well-it-does) has a later run, on the seed 104729.
 
 **On real data,** by the same script with `real --data FOLDER`, 400 times each. The feeds are the Bay Area's bike trips of 2014, and 25 days of the Hangzhou metro.
 

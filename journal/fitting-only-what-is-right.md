@@ -31,3 +31,5 @@ Without a mode that tells the weekday, days still weighed alike, as minutes had.
 | **Darken the outage's hours on every day of its week** | Each weekday loses as much, so the weight is right for any weekly pattern. Both stations come within the test's 4%. |
 
 Three cases are refused, with the words to type: the rule leaves nothing of a label; it empties an end of a period that is not named; or the observed days are unlike the period's, as three days of ten are. The last goes by the total variation between the two mixes of weekdays. Its limit of 6% lets whole weeks stand for any month, so such a level can still be off by 6% of the gap between the busiest and the quietest weekday.
+
+**That limit is now 1%.** In 20 days, one dark Saturday left a station that is busy on weekends 7.2% too high, and another 3.2% too low. With `time:weekday` added, at rank 6, both were within 0.4%. At rank 3, which is too low for those patterns, the first was 9% too low. No choice of days to leave out has a month's mix of weekdays, and a station's own mix, from its sums by day, is not that of its cards or its hours. So a month with an outage, whose skew is 1.4% or more, is refused with the mode to add.

@@ -124,6 +124,13 @@ def test_busy_cards_that_the_modes_leave_out_are_not_listed_and_a_closure_beside
     assert "add cardid to --modes" in what_changed(result)
 
 
+def test_a_new_label_has_no_change_and_no_interval(cluster, earlier):
+    taps = week(3)
+    rows = pd.concat([taps, taps[:500].assign(station="Stop 99")])
+    table = changes(earlier, rows, by="station", cluster=cluster, allow_overlap=True)
+    assert list(table.to_pylist()[0].values()) == ["Stop 99", 0, 500, None, None, None, True]
+
+
 def test_the_smallest_change_that_can_be_told_is_given(cluster):
     before, after = week(0), week(1)
     result = fit(pd.concat([before, after]), 3, modes=MODES, cluster=cluster)

@@ -197,6 +197,7 @@ def _table(result: Result, by: str, found: Comparison) -> pa.Table:
         warnings.warn(f"{note}; compare a week in which they have no outage", stacklevel=3)
     names = "before", "after", "change", "low", "high"
     figures = {name: np.where(found.is_compared, getattr(found, name), np.nan) for name in names}
+    figures["low"][found.before == 0] = np.nan
     columns = {name: pa.array(own, mask=~np.isfinite(own)) for name, own in figures.items()}
     table = pa.table({"label": labels, **columns, LISTED: found.listed})
     order = np.lexsort((-np.abs(found.after - found.before), ~found.listed))
