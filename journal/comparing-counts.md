@@ -73,7 +73,7 @@ Without a mode of cards nobody counts the busiest, and `lines` listed some card'
 
 Three limits keep it from hiding true changes. A move of over 15,000 taps a week, a closure and a new label are judged as before. Some stations must have risen and some fallen, or the uneven fall of a fare would hide itself. And it applies only where the input has a column of cards, so that one word gives the sharper answer. Public feeds such as Hangzhou's have none, and there we would have given up true changes for good.
 
-On the seed 104729, 8% and 6% of 100 weeks list anything. On the seeds that were tuned on, most of what is left is a station that one card all but closed, or a move beyond that bound. With only seven riders a station, 17 to 23% remain.
+On the seed 104729, 8% and 6% of 100 weeks list anything, and 1 of 30 through fits. On the seeds that were tuned on, most of what is left is a station that one card all but closed, or a move beyond that bound. With only seven riders a station, 17 to 23% remain.
 
 ## The smallest change that can be told
 
