@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.model.control.controller import Course, Stage
+from elastic_cp.model.control.lateness import Lateness
 from elastic_cp.model.control.lost_blocks import LostBlocks
+from elastic_cp.model.control.stationarity import Stationarity, Trend
 from elastic_cp.model.control.tally import Tallier
-from elastic_cp.model.exchange import Verdict
+from elastic_cp.model.exchange import ProgressEstimate, Report, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training.replica import refit_private
 from elastic_cp.protocol.core import codec
@@ -130,6 +132,28 @@ def test_the_round_that_lacks_a_restarted_blocks_gain_cannot_end_the_fit(tensor,
     while 3 not in job.controller._lateness.latest or job.controller._lateness.steps == 4:
         job.step()
     assert job.controller._progress_estimates.residual == np.inf
+
+
+@pytest.mark.parametrize("restarted", [2, 7, 8])
+def test_later_windows_do_not_take_that_round_for_a_flat_one(tensor, restarted):
+    """Every block gains at one steady pace. The lost ones had momentum, and their new workers have none."""
+
+    def residuals(lost):
+        problem = tensor.problem(Settings(rank=RANK))
+        measure, tallier = Stationarity(problem, Trend(), Lateness(BLOCKS, 0.0, 1.0)), Tallier(lost)
+        tallier._successors, travelled = (), 0.0
+        for step in range(24):
+            if step == 20:
+                tallier._successors = lost
+                for block in lost:
+                    del tallier._progress_estimates[block]
+            estimate = ProgressEstimate(1000 - 0.1 * travelled, 2000.0, np.ones(1))
+            travelled += (stride := 9.0 if step < 20 else 1.0)
+            report = Report(entries=100, passes=1.0, stride=stride, progress_estimate=estimate)
+            measure.record(tallier(dict.fromkeys(range(BLOCKS), report)), is_measured=True)
+            yield measure.residual
+
+    assert list(residuals(range(restarted)))[21:] == pytest.approx(list(residuals(()))[21:], rel=0.01)
 
 
 def test_a_restarted_blocks_first_estimate_spoils_the_next_round_if_its_step_ends_none(tensor):

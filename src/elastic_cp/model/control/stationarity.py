@@ -149,7 +149,11 @@ class Stationarity:
         self._complete_rounds = self._complete_rounds + is_measured if len(tally.work) == self._blocks else 0
         self._restarted += tally.restarted
         if is_measured:
-            lacks_gain, self._restarted = self._restarted > SLIGHT * self._lateness.entries.sum(), 0
+            unseen, self._restarted = min(float(self._restarted / self._lateness.entries.sum()), 1.0), 0
+            if (lacks_gain := unseen > SLIGHT) and self.rounds:
+                # So that part of the round's travel does not count either, or later windows would seem flat.
+                ahead = unseen * (travelled - self.rounds[-1].travelled)
+                self.rounds = [each._replace(travelled=each.travelled + ahead) for each in self.rounds]
             loss = self._total.loss
             latest = Round(self._lateness.steps, travelled, loss, np.asarray(self._total.groups))
             self.rounds = [*(self.rounds[-LONGEST_WINDOW:] or self._leading_to(latest)), latest]
