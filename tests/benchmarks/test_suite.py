@@ -33,7 +33,8 @@ def test_few_slices_with_many_patterns_are_each_at_rest(monkeypatch, loss, seeds
     monkeypatch.setitem(suite.CASES, "many patterns", dataclasses.replace(case, most_exchanges=MOST_PASSES))
     fits = [suite.judged("many patterns", seed) for seed in range(seeds)]
     assert [fit["faults"] for fit in fits] == [[]] * seeds
-    assert np.median([fit["exchanges"] for fit in fits]) <= 400
+    exchanges = [fit["exchanges"] for fit in fits]
+    assert np.median(exchanges) <= 400 and max(exchanges) <= 800
 
 
 def test_a_layer_that_lacks_a_component_gives_finite_steps():

@@ -11,11 +11,11 @@ from tests.model import test_hubs_in_two_modes
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import fitted, full
 from tests.model.test_huber_sizes import readings
-from tests.model.test_open_optima import audited
+from tests.model.test_open_optima import MOST_FOR_WEAK_PATTERNS, audited
 
 
-def exchanges_to_pass_the_audit(drawn, settings, blocks):
-    job, losses = audited(drawn, settings, blocks)
+def exchanges_to_pass_the_audit(*fit):
+    job, losses = audited(*fit)
     assert job.verdict is Verdict.CONVERGED
     assert max(suite.audit.gains_by_group(*losses).values()) <= suite.MOST_GROUP_GAIN
     return job.exchanges
@@ -36,7 +36,8 @@ def test_no_512th_of_a_few_riders_gains_a_quarter_more():
     exchanges = []
     for seed in range(1, 30):
         drawn = suite.riders(np.random.default_rng(seed), 500, (30, 24), 3, 60, spread=20, mixing=1)
-        exchanges.append(exchanges_to_pass_the_audit(drawn, Settings(rank=3, seed=seed), 2))
+        settings = Settings(rank=3, seed=seed)
+        exchanges.append(exchanges_to_pass_the_audit(drawn, settings, 2, MOST_FOR_WEAK_PATTERNS))
     assert np.median(exchanges) <= 250
 
 

@@ -9,14 +9,18 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
+MOST_FOR_WEAK_PATTERNS = 1250
+"""They take 100 to over 600 exchanges, by the start."""
 
-def audited(drawn, settings, blocks):
+
+def audited(drawn, settings, blocks, most_exchanges=400):
     """The job, and the slices' losses under the null model, the fit and the audit's passes, with their
-    activity. Weak patterns take 100 to over 600 exchanges, by the start, so it runs as long as any job may.
+    activity. It is not cut off, since a verdict must not depend on where the cut falls.
     """
     drawn.loss_name = settings.loss
     tensor = Partitioned(drawn.coords, drawn.values, drawn.shape, (blocks, 1, 1))
     job = Job(tensor, settings, entry_s=1e-5).run(MOST_PASSES)
+    assert job.exchanges <= most_exchanges
     before, after = suite._before_and_after(drawn, suite._model(job.factors(), settings))
     activity = np.bincount(drawn.coords[:, 0], drawn.values)
     return job, (suite._slice_losses(drawn, None), before, after, activity)
@@ -33,7 +37,7 @@ def test_rows_that_lag_do_not_make_a_few_riders_seem_at_rest(seed):
 def test_only_riders_who_have_gained_next_to_nothing_gain_a_quarter_more(seed):
     """The patterns are so weak that many riders' gains are near zero."""
     drawn = suite.riders(np.random.default_rng(seed), 500, (30, 24), 3, 60, spread=20, mixing=1)
-    job, losses = audited(drawn, Settings(rank=3, seed=seed), 2)
+    job, losses = audited(drawn, Settings(rank=3, seed=seed), 2, MOST_FOR_WEAK_PATTERNS)
     assert job.verdict is Verdict.CONVERGED and suite._worst_group(*losses) <= suite.MOST_GROUP_GAIN
 
 
