@@ -116,7 +116,7 @@ def main(folder):
             seen[place, test].append(figures)
     ranked = []
     for (place, test), runs in seen.items():
-        if spread := max(runs)[0] - min(runs)[0]:
+        if (spread := max(runs)[0] - min(runs)[0]) > 0:
             ranked.append((min(runs)[0] / spread, place, test, sorted(runs)))
     for ratio, place, test, runs in sorted(ranked):
         pairs = " ".join(f"{figure:.5g}|{bound:.5g}" for _, figure, bound in runs)

@@ -112,6 +112,8 @@ def test_the_new_host_waits_until_those_that_serve_have_it_on_file(tmp_path):
         (copy := second.data_dir / "ledger-hosts.json").mkdir()
         with pytest.raises(ElasticError, match="does not serve yet: no answer"):
             replace_ledger_host(files[new], old.address, new.address, timeout=0)
+        # Until it has heard of the replacement it counts as silent, and nobody waits for a silent host.
+        eventually(lambda: "cannot be rewritten" in second.log())
         new.start()
         eventually(lambda: f"the cluster files of {second.address} name" in new.log())
         assert "joining" not in new.log()
