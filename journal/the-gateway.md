@@ -75,6 +75,6 @@ The constants were chosen from the first of these, and the floor for other losse
 - In the pair of 200 the nodes also took 36% longer for each job, so the host's load explains some or all of that gap.
 - The killed gateway cost no error or stall, and no pause over 3.5 s. That run was before the next item.
 - Sending a waiting client only a status that has changed took the gateway from 311 and 345 ms a job to 213, at 200 clients. Those runs did not alternate.
-- The killed leader cost no error, but a pause of 11.6 s, where the target is 5. It was not run with the keys beside it. A first try was cut off by a limit of 170 s on the command, which needs 180.
+- The killed leader cost no error, but a pause of 11.6 s, where the target is 5. The cause was [the leader's queue](bugs/a-takeover-woke-the-whole-queue.md), and not the gateway.
 
 What stands in the way: a gateway is one Python process. At 160 to 210 ms a job it would serve some 300 jobs a minute (extrapolated), so a busier cluster needs more gateways. Its profile at 200 clients is flat: about 40% on the loop that talks to the cluster, 15% on HTTP, 13% in the waiting threads and 10% in `strip`.

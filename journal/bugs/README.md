@@ -47,6 +47,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [An add of tens of thousands of files can change the leader](an-add-of-many-files-changes-the-leader.md) |  |
 | [etcd 3.6 has never run](etcd-3-6-has-never-run.md) |  |
 | [A file's name outlived its rider's erasure](a-files-name-outlived-an-erasure.md) |  |
+| [A takeover woke the whole queue](a-takeover-woke-the-whole-queue.md) |  |
 | [A folder's name outlived its rider's erasure](a-folders-name-outlived-an-erasure.md) |  |
 | [On one block, a dense table's Poisson fit drifted downhill](one-block-drifted-on-dense-tables.md) |  |
 | [A backup beside an add restored a dataset without its files](a-backup-beside-an-add-lost-the-dataset.md) | upkeep-1a, upkeep-1b, upkeep-2 |
