@@ -48,7 +48,9 @@ def main(folder, seed, seconds, taps):
             os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - room)
 
     def stored():
-        return [own.stat().st_size for disk in disks for own in disk.glob("*/files/**/*") if own.is_file()]
+        """Sizes. `find` goes on where a file is deleted meanwhile."""
+        words = ["find", *disks, "-path", "*/files/*", "-type", "f", "-printf", "%s "]
+        return list(map(int, subprocess.run(words, capture_output=True).stdout.split()))
 
     with bed, Cluster(bed.path) as cluster:
         end = time.monotonic() + seconds
