@@ -37,6 +37,9 @@ class Bucket:
             (folder / key).parent.mkdir(parents=True, exist_ok=True)
             self._client.download_file("lake", f"{prefix}/{key}", str(folder / key))
 
+    def delete(self, key):
+        self._client.delete_object(Bucket="lake", Key=key)
+
     def keys(self, prefix):
         found = self._client.list_objects_v2(Bucket="lake", Prefix=f"{prefix}/").get("Contents", [])
         return [each["Key"][len(prefix) + 1 :] for each in found if not each["Key"].endswith("/")]

@@ -360,7 +360,9 @@ def test_the_authority_in_aws_ca_bundle_is_trusted(bucket, tmp_path, monkeypatch
 def test_a_key_with_two_slashes_is_named(bucket):
     bucket.put("slashes/a.csv", TABLE)
     bucket.put("slashes//b.csv", TABLE + b"r,s\n")
-    assert "slashes//b.csv" in run("inspect", "s3://lake/slashes", status=2).stderr
+    said = run("inspect", "s3://lake/slashes", status=2).stderr
+    bucket.delete("slashes//b.csv")  # Other tests list the whole bucket.
+    assert "slashes//b.csv" in said
 
 
 def test_a_reader_notices_a_replacement(bucket, tmp_path):

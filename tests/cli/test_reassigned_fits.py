@@ -41,7 +41,7 @@ def test_the_result_verifies_and_fits_as_well(site, tmp_path, options):
     job = cluster.submit(week, rank, name=MOVED, **options)
     moved = job.wait()
     said = [event.text for event in job.logs()]
-    assert "moving work to other nodes" in said and any("lost" in text for text in said)
+    assert "moving work to other nodes" in said and any("lost" in text for text in said), said
     assert moved.state == "converged" and moved.fit == pytest.approx(plain.fit, rel=0.03)
     job.export(tmp_path / "result")
     assert verify(tmp_path / "result", week).agrees

@@ -18,10 +18,16 @@ from tests.cli.running import run
 from tests.cluster.waiting import eventually
 
 
+@contextlib.contextmanager
+def new_site(folder):
+    with Site(folder, 3).running() as running:
+        declare_folders(running.machines.path, local_folders={OWN: ["m0", "m1", "m2"]})
+        yield running
+
+
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    with Site(tmp_path_factory.mktemp("site"), 3).running() as running:
-        declare_folders(running.machines.path, local_folders={OWN: ["m0", "m1", "m2"]})
+    with new_site(tmp_path_factory.mktemp("site")) as running:
         yield running
 
 
@@ -69,10 +75,12 @@ def test_a_result_is_verified_where_its_keys_and_cells_lie_on_several_machines(s
     assert "superseded rows" in run(*verify, status=1).stderr
 
 
-def test_machines_with_one_host_name_say_loaded_only_with_copies(site):
-    job = submit(site, spread(site, "loaded"))
-    assert job.wait().copies_on_one_host  # They are on loopback addresses.
-    said = [event.text for event in job.logs() if event.text.startswith("loaded")]
+def test_machines_with_one_host_name_say_loaded_only_with_copies(tmp_path):
+    """The shared site may have set aside the machine that other tests kill."""
+    with new_site(tmp_path) as site:
+        job = submit(site, spread(site, "loaded"))
+        assert job.wait().copies_on_one_host  # They are on loopback addresses.
+        said = [event.text for event in job.logs() if event.text.startswith("loaded")]
     assert said in ([], ["loaded: every block is on 3 machines"])
 
 
