@@ -11,7 +11,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [a-search-at-half-the-cost](a-search-at-half-the-cost.md) | Smaller budgets, and wide tensors on their busiest rows | Stands |
+| [searching-short-slices](searching-short-slices.md) | The search at a low rank, where slices have few entries | Stands |
 | [touched-rows](touched-rows.md) | Blocks that hold and exchange only the rows that they touch | Stands |
+| [squares-on-wide-tensors](squares-on-wide-tensors.md) | The Gaussian loss with several large modes | Stands |
 | [local-steps-on-wide-tensors](local-steps-on-wide-tensors.md) | Whether local steps pay where exchanges are dear | Stands |
 | [the-second-half-of-a-refresh](the-second-half-of-a-refresh.md) | The passes of a warm fit, and the export beside the save | Stands |
 | [the-slowest-machines](the-slowest-machines.md) | Cutting late passes short | Stands |
@@ -77,6 +79,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | Entry | Subject | Today |
 |---|---|---|
 | [the-data-path-of-a-refresh](the-data-path-of-a-refresh.md) | The add and the opening, beside their limits | Stands |
+| [the-disks-queue](the-disks-queue.md) | Why refreshes on one machine waited for their disk | Stands |
 | [opening-a-window](opening-a-window.md) | Opening stored events in half the time, and what numbered cards would add | Stands; its aim is missed |
 | [the-bulk-of-an-add](the-bulk-of-an-add.md) | An add unpacks only the rows that may meet another | Stands |
 | [a-flat-load](a-flat-load.md) | A load's reading and shuffle have a flat profile | Stands; its aim is missed |
@@ -132,6 +135,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [failures-before-the-first-step](failures-before-the-first-step.md) | Recovery during the load and the search | Stands |
 | [questions-side-by-side](questions-side-by-side.md) | Sparse cells, and shares by cells | Stands |
 | [a-crowd-that-never-collapses](a-crowd-that-never-collapses.md) | Hundreds of clients and a slow ledger | Stands |
+| [questions-on-hundreds-of-machines](questions-on-hundreds-of-machines.md) | Which machines count and fit a small question | Stands |
 | [the-gateway](the-gateway.md) | Tokens, roles and the thin client | Stands |
 | [the-leader-serves-the-clients](the-leader-serves-the-clients.md) | Submissions in batches, pushed changes, and records that go away | Stands |
 | [nodes-that-pay](nodes-that-pay.md) | A fit gets the nodes that make it faster, and a tiny one defers its writes | Stands |

@@ -128,6 +128,47 @@ This run cost 178 core-hours, with its rehearsal.
 
 The last run left three things that only the full size can show. Does `verify` confirm a result of 68 million cards that was fitted under eight failures, now that all nodes sum at once? Did the remedies for questions work, which only simulated machines have seen? And does a tensor of Amazon's shape fit in 4 GB a node on about 512, where only a 16th of it has run? The same machines give the release's figures for the refresh, beside `fe49e0b7`.
 
+## The third table, at `459a542b`
+
+The method is the second run's, on other machines, some without AVX-512. Every total of eight weeks equalled the generator's, and the two commits' fits agree within 0.02%.
+
+| Seconds of every run | `fe49e0b7` | `459a542b` |
+|---|---|---|
+| The refresh | 81.3, 59.2, 57.3 | 23.3, 23.2, 23.8 |
+| Adding eight weeks | 71.8 | 33.5 |
+| A cold fit of the dataset | 40.7 | 29.0, 23.0 |
+| The same with eight failures | Not run | 47.5 |
+| `verify` of that result | Not run | 24.5 |
+| A cold fit of the files | Not run | 40.1 |
+| A question without riders | 33.1 | 7.4, 7.0, 7.0 |
+| Eight at once | Not run | 16.7 to 28.5 |
+
+Our refresh is where it was, at 2.8 times the limit. `fe49e0b7` is much slower than in the second run, and its add alone takes 20 s. We did not find out why, so the ratio lies between 0.4 and 0.64. This is the second refresh:
+
+| Stage | Nodes | From | Half | 90% | Last | Computing | Kernel | Tunnel, etcd | Disk | Stolen | For data | For others | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read and shuffle | 217 | 2.0 | 4.3 | 5.0 | 6.3 | 29% | 12% | 23% | 0% | 11% | 8% | 17% | computed 1.0, lost the core 0.9; passes ×1.4 |
+| Write the week | 492 | 6.4 | 6.6 | 6.8 | 7.1 | 36% | 14% | 25% | 0% | 7% | 5% | 13% | computed 0.2, lost the core 0.2; passes ×1.3 |
+| Open the window | 492 | 7.8 | 8.5 | 8.9 | 9.6 | 37% | 24% | 11% | 0% | 3% | 2% | 23% | computed 0.7, lost the core 0.3; passes ×1.3 |
+| Save labels and sums | 492 | 8.3 | 8.7 | 9.2 | 10.0 | 25% | 13% | 13% | 0% | 4% | 4% | 41% | computed 0.5, lost the core 0.4, waited 0.4; passes ×1.1 |
+| Labels and blocks | 492 | 8.3 | 9.9 | 9.9 | 10.2 | 17% | 8% | 11% | 0% | 3% | 60% | 1% | computed 0.2; passes ×0.9 |
+| Search or warm check | 32 | 10.6 | 11.3 | 11.5 | 11.5 | 21% | 5% | 11% | 0% | 2% | 30% | 32% | waited 0.2; passes ×1.0 |
+| Pass 1 | 492 | 11.8 | 12.2 | 12.3 | 12.7 | 62% | 4% | 12% | 0% | 2% | 2% | 18% | computed 0.2, lost the core 0.1; passes ×1.4 |
+| Pass 2 | 492 | 12.9 | 13.2 | 13.3 | 13.5 | 59% | 6% | 13% | 0% | 2% | 2% | 17% | computed 0.1, lost the core 0.1; passes ×1.5 |
+| Pass 3 | 492 | 13.6 | 13.9 | 13.9 | 14.1 | 58% | 4% | 12% | 0% | 2% | 6% | 18% | computed 0.1, lost the core 0.1; passes ×1.3 |
+| Save and score | 492 | 14.2 | 14.4 | 14.4 | 14.7 | 21% | 11% | 27% | 0% | 7% | 14% | 20% | computed 0.1, lost the core 0.2; passes ×1.2 |
+| Export | 492 | 14.7 | 17.2 | 20.3 | 20.8 | 4% | 1% | 6% | 0% | 1% | 2% | 86% | began late 2.1, lost the core 0.1, waited 1.3; passes ×1.2 |
+
+The command began 1.2 s before the submission, and ended at 22.0. A worker computed for 2.9 s, and was idle for 17.2. The same four obstacles stand in the way.
+
+**The three answers.**
+
+- **The result with failures is verified.** `verify` agreed with its loss to 9e-10. But the failures cost 24.5 s, where they had cost 14.1. They came later in the fit this time. The takeover took 6 s and the recovery 9, and then a machine at 22% of the others' speed cost one more epoch of 4 s.
+- **A question takes 7 s,** from 23. Eight at once are still bound by the leader.
+- **Amazon's shape failed.** It loaded in 52 s. In the search, one node at a time grew to 3.4 GB and was killed, and the job gave up after two minutes. No other node passed 1.5 GB. **Our wrong guess** was that 32 nodes with a 16th of the entries stood for this, since their blocks were as large.
+
+This run cost 231 core-hours, with its rehearsal.
+
 ## One machine
 
 [The data path's entry](the-data-path-of-a-refresh.md) has this table for 32 nodes on one machine, and each phase's limit. There the nodes compute for about four fifths of the time, so they need less to do. These are the seconds of every refresh of 2.2 billion taps, in turns, on 32 vCPUs of an EPYC without AVX-512. A first run of `fe49e0b7` met a busy host, and is left out.
@@ -142,4 +183,4 @@ The last run left three things that only the full size can show. Does `verify` c
 | | 13.8 | 2.1 | 1.0 | 2.4 | **1.1** | 0.6 | 4.1 | 0.8 | 0.3 |
 | | 16.4 | 2.1 | 1.0 | 2.2 | **2.2** | 0.6 | 4.0 | **3.5** | 0.0 |
 
-The export now lies within the save. But five of the six lose 1.5 to 4.3 s in the bold phases, which `fe49e0b7` does not. Both the build and the save wait for synced files while other files are being written: the week's copies in the first, and the result in the second. So we suspect the one disk's queue, but have not measured it. That is the next thing to mend. Beyond it stand two whole passes of 2.7 s, and 2.8 s for the data path's own loops, which together are already 0.3 of the start's time.
+The export now lies within the save. But five of the six lose 1.5 to 4.3 s in the bold phases, which `fe49e0b7` does not. Both the build and the save wait for synced files while other files are being written: the week's copies in the first, and the result in the second. [The disk's queue](the-disks-queue.md) has the cause, and what was mended. Beyond it stand two whole passes of 2.7 s, and 2.8 s for the data path's own loops, which together are already 0.3 of the start's time.

@@ -22,3 +22,7 @@ Status: the symptom was reproduced and mended in the tests. That it was the caus
 | Waiting for as many held workers as the testbed has machines | 3 | Count the job's machines |
 | The silence ended the first save, and the brake allowed no step for another | 2 | The brake waits for the first save to begin |
 | `test_a_failure_disturbs_only_the_job_on_that_machine` could judge only one of its two faults | 1 | None. It needs a job that nothing else disturbs. |
+
+A third run, after the remedies, failed two others that need an undisturbed job: `test_a_worker_cannot_reach_an_owner`, whose owner had been given up before the cut, and the forgery at the end of `test_a_lost_block_joins_workers_that_go_on_and_its_absence_is_caught`. They are left so.
+
+**Against the inference.** Beside 75 minutes of whole test runs on our machine, no write, sync or sleep of a probe took over 0.7 s. So we have not seen such a silence come by itself.
