@@ -18,7 +18,52 @@ Exact steps tell every slice's loss in passing. So the estimate now has at least
 At 30 million, the command then converged in 125 exchanges and 54 s. Before, it was stopped after 334 and 150 s, at a fit 5% lower. With that floor it took 177, from another start, so the stopping rule was left alone. It is still a long fit: the whole is flat
 after 70 passes, while single groups go on moving. Under `huber`, watching every slice took 161 exchanges against 153, and would keep a drawn cell for every entry. So it still watches a sample.
 
-**Not mended.** One of three seeds at 6 million said "converged", and the audit then gained 36% on a 512th and 0.13% overall. It does the same with the sample, so we take it for a saddle. The other two left 2.4% and 1.1%.
+## A wrong "converged", which is not mended
+
+On `three-large` at 6 million, one of three seeds said "converged", and the audit then gained 36% on a 512th, where 25% is allowed. It does the same with the sample, so we took it for a saddle. More seeds, at 459a542b:
+
+| | Fits | Wrong | Their gain on a 512th; overall | The most of the others |
+|---|---|---|---|---|
+| In one process, on four blocks, seeds 1 to 24 | 24 | Seed 2 | 36%; 0.13% | 8.5% |
+| The command, on six cores, seeds 1 to 6 | 6 | None | | 2.8% |
+| The command of fe49e0b7 | 6 | Seed 3 | 53%; 0.11% | 5.1% |
+
+So the fault is old. These are too few fits to say which version has it more often.
+
+### The cause is a swamp
+
+The model is degenerate: components grow and cancel each other. Seven of seed 2's sixteen lie on one item, with cosines over 0.99 in that mode. The components' squares add up to 78 times the model's.
+That ratio is 3.6 when training starts, and it goes on growing in the audit. All 36 fits end so, with ratios from 14 to 413, so the ratio does not tell the wrong ones from the right.
+
+In a swamp the steps creep, and then a component finds a way out. Here is the worst 512th's gain, as the audit goes on:
+
+| Passes | 20 | 60 | 100 | 140 | 160 | 200 | 200 without the audit's momentum of 0.9 |
+|---|---|---|---|---|---|---|---|
+| Seed 2 | 0.5% | 1.8% | 4.0% | 14% | 34% | 36% | 1.0% |
+| fe49e0b7's seed 3 | 2.9% | 27% | 40% | 46% | 48% | 53% | 9.5% |
+
+For seed 2, the stopping rule read the pace rightly. It had fallen for 60 exchanges, and the audit's first 60 passes foretell 6% at most. Nothing that the rule sees announces the turn, 140 passes later.
+The gain is then mostly one user's: 32, where the mean 512th has gained 13 on the null model and the whole tensor 6,784. In fe49e0b7's fit, a component moves to another user, who gains 69.
+
+### What we tried
+
+| Change | Seed 2 | Why it was not taken |
+|---|---|---|
+| Damping of 10⁻⁶ in place of 10⁻⁴ | Still 37% | We had blamed it, but the normalised Gram matrices' least eigenvalue is 0.0015. |
+| One block in place of four | Still 37% | Merging is not the cause. |
+| Replace the seven components by an SVD on their item | The ratio falls to 2, and the fit by 4% | The ratio is 220 after 20 passes. Cancelling is what the loss wants, and no accident of the start. |
+| `GROUP_GAIN` of 0.06 in place of 0.12 | Leaves the swamp; 1.2% after 389 exchanges, in place of 93 | Seeds 1 to 12 take 54% more exchanges. It only waits longer, and a longer swamp would outlast it. |
+| A ridge of 0.001, in the audit too | 0.9%, with a ratio of 3.4 | It minimises something else: seeds 1 to 6 fit 0.2% to 0.4% lower. All passed, but one left 8.7%. |
+| A ridge of 0.0001 | 1.0%, with a ratio of 10 | The same, at about 0.1%. The six left 4.3% at most. |
+
+The last three rows start from the same searches as the fits without them. Six right fits prove little against a fault of one in 24.
+
+A sound fix would bound the components, which changes what `gaussian` minimises. Or it would run the audit before it says "converged", which adds 200 passes to a fit of about 80. Neither is small, so the source is unchanged.
+
+### Swamps also make a fit's length uneven
+
+Those six commands took 77 to 557 exchanges, and fe49e0b7's took 46 to 101. Their fits were 1,133 to 1,139 millionths, against 1,136 to 1,141. We did not find out why they differ; in one process, 24 seeds took 37 to 153.
+Run again in turns at 6a862987, seeds 2, 4 and 6 took 10, 15 and 48 s, against 15, 21 and 20 s. Seed 6 again took 557 exchanges.
 
 ## It also ended lower
 
