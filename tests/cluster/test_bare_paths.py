@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, seed
 from hypothesis import strategies as st
 
-from elastic_cp.protocol.core.bare_paths import bare, bare_text, ending_of
+from elastic_cp.protocol.core.bare_paths import bare, bare_text, stored_name
 from elastic_cp.tensor.input import formats, path_labels, search
 
 KNOWN = "/srv/mta", "s3://our-lake"
@@ -59,7 +59,11 @@ def test_no_name_outlasts_its_neighbours(parts):
 def test_an_upload_keeps_every_suffix_that_a_reader_goes_by():
     for suffix in (*formats.TABLE_SUFFIXES, *formats.PLAIN_TEXT):
         for codec in ("", *formats.lines._CODECS):
-            assert ending_of(f"/a/doe.jane{suffix}{codec}".upper()) == f"{suffix}{codec}".upper()
+            ending = f"{suffix}{codec}".upper()
+            assert (
+                stored_name(f"/a/doe.jane{ending}") == stored_name(f"/a/card=7{ending}") == f"input{ending}"
+            )
+    assert stored_name("/jane/part-05.csv") == "part-05.csv"
 
 
 def test_a_nodes_log_loses_the_labels_of_folders_in_any_text():

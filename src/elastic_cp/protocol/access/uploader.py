@@ -77,7 +77,7 @@ class Uploader:
         self._start = zlib.crc32(job.encode())  # Or the first node would read every job's input.
 
     async def send_input(self, job: str, index: int, file: InputFile) -> Upload:
-        name = f"{stored_format.upload_path(job)}/{index}-input{bare_paths.ending_of(file.path)}"
+        name = f"{stored_format.upload_path(job)}/{index}-{bare_paths.stored_name(file.path)}"
         data = self._content_of(file)
         return Upload(file, name, await self._send(name, stored_format.as_array(data)))
 

@@ -44,10 +44,12 @@ def bare_name(name: str) -> str:
     return f"{parts['column'] or ''}*{parts['ending'] or ''}"
 
 
-def ending_of(name: str) -> str:
-    """What tells the readers a file's format and compression."""
+def stored_name(path: str) -> str:
+    """Of its upload, which the ledger has too. It keeps the suffixes, by which the readers go."""
+    if _PLAIN.fullmatch(name := path.rpartition("/")[2]) and not {*"=*?"} & {*name}:
+        return name
     found = re.search(rf"(?i){_ENDING}\Z", name)
-    return found[0] if found else ""
+    return "input" + (found[0] if found else "")
 
 
 @functools.lru_cache(1 << 16)
