@@ -54,7 +54,11 @@ with 32 million rows, at rank 16. Three alternating runs of fe49e0b7 and be64e79
 The aim for memory was 0.5. The touched rows are 15 MB a copy, so about half of what is left is the process itself and what its allocator keeps.
 
 **Amazon's load at a smaller size:** 4.8 × 1.8 × 1.8 million with 106 million rows on those 32 nodes, at rank 32. Each block has the entries and the touched rows
-of one among 512, and each owner 16 times the rows. One run took 75 s: 22 to load, 24 to search and 27 for 6 exchanges. No node exceeded 1.53 GB. It has not run on 512 nodes.
+of one among 512, and each owner 16 times the rows. One run took 75 s: 22 to load, 24 to search and 27 for 6 exchanges. No node exceeded 1.53 GB.
+
+**At full size it ran once, and failed.** At 459a542b, 496 separate one-core machines of 4 GB loaded 1.68 billion nonzeros into 489 blocks in 50 s, and searched for about 10 s.
+Then [the three holders of the search's winner ran out of memory](bugs/the-search-s-winner-killed-its-holders.md), while no other node passed 1.44 GB, and [the command did not exit](bugs/a-failed-fit-s-command-went-on-adding-sums.md).
+Both costs grow with the number of nodes, so the smaller run could not show them. Their causes are inferred from the machines' records and small measurements. The fixes have not run at that size, and neither has training.
 
 ## What stands in the way
 

@@ -15,6 +15,7 @@ from elastic_cp.protocol.search import generation_steps
 from elastic_cp.protocol.search.messages import RunTrial
 from elastic_cp.protocol.train import epoch_start
 from elastic_cp.protocol.train.messages import Work
+from elastic_cp.protocol.train.shard_server import Serving
 from elastic_cp.protocol.train.versions import Versions
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, reply, request, written
@@ -215,3 +216,27 @@ def test_the_survivors_search_on_while_a_lost_block_is_brought_back(monkeypatch)
         lost.start()
 
     play(story, World(0, BLOCKS))
+
+
+@pytest.mark.parametrize("is_wide", [True, False])
+def test_the_owners_of_a_wide_tensor_fetch_what_was_found_in_turns(is_wide, monkeypatch):
+    monkeypatch.setattr(epoch_start, "is_wide", lambda _: is_wide)
+    monkeypatch.setattr(epoch_start, "FIRST_ROWS_AT_ONCE_BYTES", 1)
+    serve, fetching, counts = Serving.serve, set(), []
+
+    async def slowly(self, asked):
+        fetching.add(self)
+        counts.append(len(fetching))
+        await asyncio.sleep(0.1)
+        await serve(self, asked)
+        fetching.remove(self)
+
+    monkeypatch.setattr(Serving, "serve", slowly)
+
+    async def story(world):
+        job = await users.submit(world, exchanges=2, grid=GRID)
+        assert (await finished(world, job)).state == "converged"
+
+    play(story, World(0))
+    assert len(counts) > 1
+    assert max(counts) == (1 if is_wide else len(counts))

@@ -22,7 +22,7 @@ from elastic_cp.protocol.load.sums import files_of, total_of
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
-from elastic_cp.tensor.sums.tables import Sums
+from elastic_cp.tensor.sums.tables import Sums, total
 
 
 async def fetched_sums(
@@ -40,7 +40,10 @@ async def fetched_sums(
 
     if not (parts := await every(map(partial(packed, layout.dictionaries), files_of(layout)))):
         return {}
-    own = await asyncio.to_thread(total_of, parts, math.prod(layout.grid.counts))
+    blocks = math.prod(layout.grid.counts)
+    own = await asyncio.to_thread(total_of, parts[:1], blocks)
+    for part in parts[1:]:  # Each may take seconds, and a thread cannot be cancelled.
+        own = await asyncio.to_thread(_with_part, own, part, blocks)
     found = {OWN: await asyncio.to_thread(kept_sums.as_exported, own, summary)}
     if (
         warm
@@ -51,6 +54,10 @@ async def fetched_sums(
         earlier = stored_format.unpack(await packed(warm.rows, 1), Sums)
         found[EARLIER] = earlier.lacking(partial(_are_left_out, record.spec.options))
     return found
+
+
+def _with_part(whole: Sums, packed: Array, blocks: int) -> Sums:
+    return total([whole, stored_format.unpack(packed, Sums)], blocks)
 
 
 def _are_left_out(options: InputOptions, mode: str, labels: Labels) -> Array:

@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 
 from elastic_cp.model.losses import loss_of
+from elastic_cp.model.search.tournament import is_wide
 from elastic_cp.protocol.assignment.momentum import TakeMomentum
 from elastic_cp.protocol.assignment.range_assignment import Assignment, private_shard, saver
 from elastic_cp.protocol.core.ports import Member
@@ -21,6 +22,9 @@ from elastic_cp.protocol.train.live_center import KeptRange, Start, can_go_on_fr
 from elastic_cp.protocol.train.lost_versions import await_holders
 from elastic_cp.protocol.train.routes import Routes
 from elastic_cp.tensor.layout.ranges import Range
+
+FIRST_ROWS_AT_ONCE_BYTES = 1 << 30
+"""Each owner fetches all of a wide tensor's first rows, and their holder keeps a copy for each request."""
 
 
 def require_files(view: View, layout: Layout) -> None:
@@ -112,6 +116,10 @@ async def serve(
 
     if assignment and start.sources and loss_of(layout.problem).by_counts:
         await both(view.each(shards, request), _hand_momentum_out(view, start))
+    elif first_rows and is_wide(layout.problem):
+        owners, at_once = list(shards), max(1, FIRST_ROWS_AT_ONCE_BYTES // max(1, first_rows.files[0].size))
+        for first in range(0, len(owners), at_once):
+            await view.each(owners[first : first + at_once], request)
     else:
         await view.each(shards, request)
     return dataclasses.replace(start, routes=routes)
