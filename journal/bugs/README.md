@@ -14,6 +14,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
+| [On hundreds of machines, what a wide tensor's search found killed its three holders](the-search-s-winner-killed-its-holders.md) |  |
+| [The command of a failed fit did not exit for minutes](a-failed-fit-s-command-went-on-adding-sums.md) |  |
 
 ## Limits of any system
 
