@@ -31,6 +31,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
 | [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
 | [A fault test waited for an epoch that never came](a-fault-test-waited-for-an-epoch-that-never-came.md) |  |
+| [Tests that could fail by chance](tests-that-could-fail-by-chance.md) |  |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
