@@ -14,6 +14,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
+| [On hundreds of machines, what a wide tensor's search found killed its three holders](the-search-s-winner-killed-its-holders.md) |  |
+| [The command of a failed fit did not exit for minutes](a-failed-fit-s-command-went-on-adding-sums.md) |  |
 
 ## Limits of any system
 
@@ -28,6 +30,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
 | [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
 | [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
+| [A fault test waited for an epoch that never came](a-fault-test-waited-for-an-epoch-that-never-came.md) |  |
+| [Tests that could fail by chance](tests-that-could-fail-by-chance.md) |  |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
