@@ -165,7 +165,7 @@ The command began 1.2 s before the submission, and ended at 22.0. A worker compu
 
 - **The result with failures is verified.** `verify` agreed with its loss to 9e-10. But the failures cost 24.5 s, where they had cost 14.1. They came later in the fit this time. The takeover took 6 s and the recovery 9, and then a machine at 22% of the others' speed cost one more epoch of 4 s.
 - **A question takes 7 s,** from 23. Eight at once are still bound by the leader.
-- **Amazon's shape failed.** It loaded in 52 s. In the search, one node at a time grew to 3.4 GB and was killed, and the job gave up after two minutes. No other node passed 1.5 GB. **Our wrong guess** was that 32 nodes with a 16th of the entries stood for this, since their blocks were as large.
+- **Amazon's shape failed.** It loaded in 52 s. After the search, [the three holders of its winner](bugs/the-search-s-winner-killed-its-holders.md) grew to 3.4 GB and were killed, and the job gave up after two minutes. No other node passed 1.5 GB. **Our wrong guess** was that 32 nodes with a 16th of the entries stood for this, since their blocks were as large.
 
 This run cost 231 core-hours, with its rehearsal.
 
