@@ -68,6 +68,7 @@ The first round ran from `db07b823` to `a1736768`, as changes came in. The secon
 | Crowd of 30 to 40 clients | 11 faults, 326 results | 6 faults, 130 results | 0 |
 | Refreshes: client, leader, holder or machine lost in a drawn phase, and repeated | 34 | 20 | 0 |
 | Large fits with a fault, about half to a mock of S3: tall with cut passes, wide, wide `gaussian` | 11, 10 and 11 | 5, 4 and 3 | 0 |
+| Wide fits whose owners start one at a time, by a lowered limit, struck at one of those starts | | 22 at `7bb02060` | 0 |
 | Refreshes of 42 million taps, with files of 60 MB, on really full disks | 11 | 2, and 6 at `6bf539da` | 0; four were refused, and changed nothing |
 | Questions beside damage and erasures | 250 answers; 13 speakers of the outsiders' tree struck | 136 answers; 2 | 0 |
 | `verify --cluster` with a fault, most beside a change | 23 | 8 | 0 |
