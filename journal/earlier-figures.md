@@ -1,6 +1,6 @@
 # Figures of earlier commits
 
-This was the manual's page on performance at `657ee745`. [That page](../docs/performance.md) now has only the latest figure of each kind.
+This was the manual's page on performance at `657ee745`, and [at `db07b823`](#the-page-at-db07b823). [That page](../docs/performance.md) now has only the latest figure of each kind.
 
 Unless a section says otherwise:
 
@@ -364,3 +364,155 @@ taskset -c 0-2 python benchmarks/memory.py DIR CASE --seconds 35
 The estimate should be 1 to 1.5 times the peak, and these are. It is the largest of loading, the search, and training while a version is measured. A tensor that is fitted afresh for the predictive fit adds that fit.
 
 With many repeats in the input, as in raw taps, every row is counted as an entry until the blocks are built.
+
+## The page at db07b823
+
+### One machine
+
+#### The weekly refresh
+
+A refresh adds a raw week, drops the oldest, fits from last week's result and exports. These ran on a quiet VM with 32 vCPUs of an AMD EPYC without AVX-512 and 128 GiB, in turns with `fe49e0b7`. Each run started a cluster and loaded eight weeks of 16 million cards, which is 2.2 billion taps, as a [dataset](../docs/datasets.md) without a key. The new week is read from the disk, and the dataset is left in the page cache.
+
+```sh
+python benchmarks/refresh.py DIR --riders 16000000 --refreshes 2    # each commit's own script
+```
+
+| On a running cluster: seconds | `fe49e0b7` | `2fe77598` | Ratio of medians | Target |
+|---|---|---|---|---|
+| The refresh, twice in each run | (26.5, 28.5), 17.8, 18.4, 18.7, 20.1 | **15.1, 13.6, 14.7, 12.1, 13.8, 16.4** | **0.77** | A third |
+| A cold fit of the stored weeks | (23.0), 14.6, 15.7 | **12.5, 12.3, 12.9** | **0.82** | 0.6 |
+
+The host was very busy during the run in brackets, so the ratios leave it out. Every fit converged with the exact total, and the two commits' fits agree within 0.2%. The newer script keeps last week's job, as the weekly schedule does, so that its riders' rows are used. [The journal](where-the-time-goes.md#one-machine) has the phases.
+
+#### After the fit
+
+These are single runs on the same dataset, after a restart of its cluster. The host was busy in both runs that `fe49e0b7` has had. The table has the quicker one, which may still flatter the ratios.
+
+```sh
+python benchmarks/questions.py DIR --command PATH_OF_ELASTIC_CP
+```
+
+| Seconds on a running cluster | `fe49e0b7` | `2fe77598` | Ratio | Target |
+|---|---|---|---|---|
+| A cold fit of the eight weeks | 16.5 | **10.9** | **0.66** | A ratio of 0.6 |
+| The same again at rank 16 | 9.1 | **6.5** | **0.71** | A ratio of 0.7 |
+| Weekends only, rank 16 | 10.2 | **6.5** | **0.64** | A third |
+| Students only, rank 16 | 9.8 | **6.0** | **0.61** | A third |
+| Without riders: two weeks by fare, rank 8 | 10.3 | **4.4** | 0.43 | 3 s |
+| Without riders: eight weeks by date, rank 8 | 32.3 | **3.8** | 0.12 | 3 s |
+| A fit of one week, 272 million taps | 8.1 | 6.6 | 0.82 | |
+| `changes` in the week after it | No such command | 2.6 | | 3 s |
+| `anomalies` in the week after it | 4.3 | 2.5 | 0.58 | 3 s |
+| `assign` of the week after it | 5.2 | **4.3** | 0.82 | 3 s |
+| `verify` of the fitted week | 5.2 | **4.6** | 0.88 | 3 s |
+| `inspect` of the dataset | 1.6 | 1.0 | 0.63 | |
+| `status`, which is a command's own cost | 0.73 | 0.27 | 0.37 | 0.3 s |
+
+The two fits without riders are 0.24% below those of `fe49e0b7`, and the others are within 0.2%.
+
+### 496 separate machines
+
+Both releases ran in turns on the same one-core VMs, whose network is tunnelled through their own cores. The window has 5.4 billion raw taps of 68 million cards, and each machine had its part of the files on its own disk. The result has 1.8 GB, and went through one client of four cores, since the machines had no shared storage. The targets allow 3 s for that.
+
+```sh
+python benchmarks/separate_machines.py cluster.json TAPS RESULTS add window refresh question questions files
+```
+
+| Seconds | `fe49e0b7` | `060b946d` | Target |
+|---|---|---|---|
+| The weekly refresh | 40.2, 38.6, 35.7 | **25.5, 22.3, 24.6** | 14 |
+| Of which the export | 13.6, 15.7, 14.4 | 8.1, 7.3, 6.6 | |
+| Adding eight weeks | 54.8 | 34.7 | |
+| A cold fit of the dataset | 33.7 | **23.0** | 16 |
+| The same with eight failures, the leader's among them | Not run | **37.1** | 8 more than without |
+| A cold fit of the files | Not run | **40.3** | 26 |
+| A question without riders; eight at once | Not run | **23.1; 24 to 39** | 6; 10 |
+
+Every total of eight weeks equalled the generator's, and the two releases' fits agree within 0.02%. `verify` of the result with failures had not ended after 110 s. The single question lost 10 s to [a fault](bugs/a-question-connected-to-every-holder.md) whose remedy has not been timed there. [The journal](where-the-time-goes.md) shows where the time goes, stage by stage.
+
+### Slow and lost machines
+
+Eight machines of 0.45 of a core each ran on one busy computer. These are single runs at `78d5c53f`, as multiples of a clean job's time. [The journal](failures-before-the-first-step.md) has the method.
+
+| | `fe49e0b7` | `78d5c53f` | Target |
+|---|---|---|---|
+| One machine is replaced every 4 s | No end | **No end in 150 s** | 2 |
+| One machine runs at a fifth or a twentieth | 1.02 to 1.40 | 1.06 to **1.42** | 1.3 |
+
+[Convergence](../docs/convergence.md) compares `elastic` with `sync` and `average`.
+
+### Many analysts
+
+Clients ask small questions of one dataset, and every answer is checked. Four one-node machines, etcd and the clients shared four cores of a busy host, which is half of the size that the targets were set for. [The journal](a-crowd-that-never-collapses.md) has the method, and `python -m benchmarks.many_clients FOLDER load --clients 100` makes such a load.
+
+| | `fe49e0b7` | `f7f9e60b` | Target |
+|---|---|---|---|
+| Jobs a minute, with five clients | 111, 105, 105 | **147, 162, 162** | Twice the release's |
+| With 100 clients | 10, 32, 6 | **133**, 142, 168 | 0.9 of the best |
+| The slowest 1% of those, over the median | | At most 1.2 | 2 |
+| With the leader killed: the share of the rate; the longest pause | | 0.88; 3.8 s | 0.75; 5 s |
+| 200 submissions at once are accepted after | | **6.1 to 6.6 s** | 3 s |
+| The idle leader's share of a core, after 100,000 deleted jobs | | 1.7% | 3% |
+
+Through [a gateway](the-gateway.md#the-crowd-through-it), 50 clients got 132, 114 and 138 jobs a minute, in turns with 126, 124 and 120 without it. With 200 clients, killing the leader paused them for **11.6 s**, in one run.
+
+### Wide tensors
+
+These tensors have 30 million nonzeros, and modes of up to some hundred thousand labels. Each was fitted at rank 16 on five cores of a quiet EPYC, with three seeds, in turns with `fe49e0b7`.
+
+```sh
+python benchmarks/search.py DIR CASE
+```
+
+| Case | `fe49e0b7`, s | `a43e1084`, s | Ratio (target: 0.4) | Share of its fit |
+|---|---|---|---|---|
+| `skewed-three` | 44 to 53 | 13.6 to 14.7 | 0.30 | 99.9% |
+| `routes` | 31 to 35 | 14.5 to 14.7 | **0.44** | 99.2% |
+| `three-large` | 34 to 43 | 19.3 to 20.1 | **0.48** | 99.9% |
+| `skewed-four` | 33 to 42 | 18.4 to 19.3 | **0.54** | 100% |
+| `skewed-three` under `gaussian` | 42 to 48, in 7.9 GB | 13.2 to 13.8, in **3.2 GB** (target: 2.5) | 0.31 | 100% |
+
+On 32 nodes with links of 1 Gbit/s, a block holds and exchanges only the rows that it touches. These are three runs each, in turns.
+
+```sh
+python benchmarks/wide_tensors.py DIR --shape 870000 260000 324000 --rows 32000000 --power 1.2
+python benchmarks/wide.py DIR --nodes 32 --mbit 1000
+```
+
+| | `fe49e0b7` | `be64e790` | Target for the ratio |
+|---|---|---|---|
+| Sent in training, GB | 10.6 to 10.9 | 4.5 to 4.7 | 0.45 |
+| The median node's memory, MB | 490 to 492 | **268 to 282** | 0.5 |
+| The whole fit, s | 81.2 to 82.3 | 23.6 to 25.6 | |
+
+A tensor of Amazon's shape was fitted once on 32 nodes, each with the load that it would have among 512. That took 75 s, in at most 1.5 GB a node. It has not run on 512. One of 40 million cards × 3 million routes × 168 hours, with 2.9 billion nonzeros, took **282 s** (target: 180) in 38 GB on 32 cores, once at `aa9438fa`. [The journal](touched-rows.md) has more.
+
+### Against ALTO and SPLATT
+
+The fastest programs that we know are ALTO's CP-APR for the Poisson loss, and SPLATT's ALS for the Gaussian. These are whole commands at rank 16 on four cores of a busy Xeon, at `a43e1084`, and one scorer judges all factors. The tensor is `skewed-three`, on which our search was developed. The peers read their own binary format and write no model. They have [the settings found earlier](large-modes.md), and were not tuned again.
+
+```sh
+python benchmarks/tensors.py skewed-three DIR --seed 5
+python benchmarks/peer_programs.py DIR --rank 16 --alto PATH    # or --splatt PATH --iterations 50
+```
+
+| Loss | Program | Seconds | Fit | Memory, GB |
+|---|---|---|---|---|
+| `poisson` | ALTO, 100 iterations | 143.9 | 0.2269 | 2.1 |
+| | elastic-cp | 12.9 | 0.2291 | 2.2 |
+| `gaussian` | SPLATT, up to 50 iterations | 48.6, 58.8, 55.8 | 0.929 to 0.932 | 2.0 |
+| | elastic-cp | 11.9, 11.9 | 0.940 | 2.5 |
+
+The peers' times are until their own end. When they first came near that fit was not measured. GenTen and pyttb are [far slower](peers.md) than these two.
+
+### The methods on a busy computer
+
+**Where work can move, and under failures, it has shown no gain on `sync`.** These are the whole seconds of a fit of 101 million nonzeros from files, on eight machines of 0.45 of a core that share a busy computer. Each figure is one run, at `78d5c53f` or `b12e02b4`.
+
+| Case | `elastic` | `sync` | `average` |
+|---|---|---|---|
+| Equal machines | 19, 22 | 21 | 33 |
+| One at a fifth, from the start of training | 26, 24 | 23 | 39 |
+| One at a twentieth | 27, 31 | 23 | |
+| Three killed, 4 s apart | 29, 31 | 30 | |
+| One replaced every 4 s in training | No end in 70 | No end in 70 | |
