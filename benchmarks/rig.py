@@ -184,7 +184,10 @@ class SlowReplica:
     """Sleeps whenever the replica asks whether to stop, so that its own clock sees a slow processor."""
 
     def __init__(self, replica, slowdown: float) -> None:
-        self._replica, self._slowdown, self.momentum = replica, slowdown, replica.momentum
+        self._replica, self._slowdown = replica, slowdown
+
+    def __getattr__(self, name: str):
+        return getattr(self._replica, name)
 
     @contextlib.contextmanager
     def _paced(self) -> Iterator:
