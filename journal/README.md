@@ -256,4 +256,5 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 | [raw-taps-on-499-machines](raw-taps-on-499-machines.md) | 499 machines run every job exactly, at a tenth of one machine's efficiency | Stands |
 | [hundreds-of-nodes](hundreds-of-nodes.md) | Counts among 512 simulated machines, and 1,000 nodes on one | Stands |
 | [beside-the-start-on-16-machines](beside-the-start-on-16-machines.md) | Cold fits and refreshes, in turns with the last release | Stands |
+| [the-last-check-of-the-promises](the-last-check-of-the-promises.md) | A model-run check of every promise on the new design | Stands |
 | [checked-promises](checked-promises.md) | Each promise, and the test that checks it | Stands |

@@ -184,3 +184,17 @@ This run cost 231 core-hours, with its rehearsal.
 | | 16.4 | 2.1 | 1.0 | 2.2 | **2.2** | 0.6 | 4.0 | **3.5** | 0.0 |
 
 The export now lies within the save. But five of the six lose 1.5 to 4.3 s in the bold phases, which `fe49e0b7` does not. Both the build and the save wait for synced files while other files are being written: the week's copies in the first, and the result in the second. [The disk's queue](the-disks-queue.md) has the cause, and what was mended. Beyond it stand two whole passes of 2.7 s, and 2.8 s for the data path's own loops, which together are already 0.3 of the start's time.
+
+After those remedies, in turns again, with 10 s of rest after each week was copied to the disk:
+
+| | Whole | Read and shuffle | Write | Open | Build | Warm check | Train | Save | Export |
+|---|---|---|---|---|---|---|---|---|---|
+| `fe49e0b7`, six | 18.4 to 19.6 | 2.0 to 2.3 | 2.4 to 2.6 | 3.2 to 3.5 | 0.6 to 0.7 | 1.2 | 5.1 to 5.6 | 0.6 to 0.7 | 1.1 to 1.4 |
+| `d50402f8` | 12.2 | 1.9 | 1.0 | 2.1 | 0.3 | 0.5 | 4.2 | 0.7 | 0.6 |
+| | 13.4 | 2.0 | 1.0 | **3.6** | 0.3 | 0.5 | 4.0 | 0.7 | 0.3 |
+| | 15.5 | 2.0 | 1.0 | 2.3 | 0.7 | 0.5 | 3.8 | **3.4** | 0.8 |
+| | 12.8 | 2.0 | 1.0 | 2.4 | 0.4 | 0.5 | 3.8 | 0.8 | 0.9 |
+| | 11.8 | 2.0 | 0.9 | 2.2 | 0.3 | 0.5 | 3.7 | 0.8 | 0.4 |
+| | 12.4 | 2.0 | 1.1 | 2.3 | 0.4 | 0.5 | 3.9 | 0.8 | 0.4 |
+
+The ratio of the medians is 0.67, from 0.77. Two of the six still lose time in one phase.

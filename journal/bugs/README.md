@@ -11,7 +11,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
 | [A paused node once never came back](a-paused-node-never-came-back.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
-| [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
+| [A gathering step can keep a guess in the center](a-gathering-step-keeps-a-guess.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
 | [On hundreds of machines, what a wide tensor's search found killed its three holders](the-search-s-winner-killed-its-holders.md) |  |
@@ -30,6 +30,8 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
 | [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
 | [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
+| [A command that was stopped while it read a Delta table could abort](a-stopped-command-could-abort.md) |  |
+| [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
 | [A fault test waited for an epoch that never came](a-fault-test-waited-for-an-epoch-that-never-came.md) |  |
 | [Tests that could fail by chance](tests-that-could-fail-by-chance.md) |  |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |

@@ -1,5 +1,6 @@
 """The command's entry. journal/start-up.md has what each step here saves."""
 
+import atexit
 import contextlib
 import gc
 import os
@@ -15,6 +16,22 @@ _WAITING_FOR_NODES = {
 
 
 def main() -> None:
+    status = 1
+
+    @atexit.register  # First, so that every other clean-up runs before it.
+    def leave() -> None:
+        if interrupts := sys.modules.get("elastic_cp.client.interrupts"):
+            interrupts.exit_if_abandoned(status)
+
+    try:
+        _run()
+        status = 0
+    except SystemExit as end:
+        status = int(end.code or 0)
+        raise
+
+
+def _run() -> None:
     # A wrong guess costs only time.
     if {*sys.argv[1:2]} & _WAITING_FOR_NODES:
         gc.set_threshold(100_000)  # Imports make many objects, and no garbage.

@@ -6,6 +6,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 import threading
 from collections import Counter
 from pathlib import Path
@@ -88,6 +89,35 @@ def test_a_signal_ends_the_wait_for_a_tables_file(lakes, kind):
             has_ended.set()
             command.kill()
             command.communicate()
+
+
+ABANDONING = """
+import os, sys, threading, weakref
+from concurrent.futures import CancelledError, Future
+from elastic_cp import __main__, cli
+from elastic_cp.client.interrupts import interruptibly
+
+class Witness:
+    def __del__(self, write=os.write):
+        write(1, b"shut down")
+
+def command():
+    sys.witness = Witness()
+    weakref.finalize(sys.witness, print, "cleaned up")
+    (ended := Future()).set_result(None)
+    try:
+        interruptibly(threading.Event().wait, ended)
+    except CancelledError:
+        sys.exit(143)
+
+cli.main = command
+__main__.main()
+"""
+
+
+def test_python_is_not_shut_down_under_an_abandoned_call():
+    ended = subprocess.run([sys.executable, "-c", ABANDONING], capture_output=True, text=True)
+    assert (ended.returncode, ended.stdout, ended.stderr) == (143, "cleaned up\n", "")
 
 
 def test_an_outage_at_the_very_first_request_is_waited_out(lakes, monkeypatch):
