@@ -30,10 +30,6 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 | [Cents in a column called `count` are taken for counts](an-amount-called-count.md) |  |
 | [`transform` gives an empty sample of a wide matrix many events](an-empty-sample-of-a-wide-matrix-holds-events.md) |  |
 | [An erasure fails on disks that hold no room back](an-erasure-fails-without-any-room.md) |  |
-| [A command that was stopped while it read a Delta table could abort](a-stopped-command-could-abort.md) |  |
-| [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
-| [A fault test waited for an epoch that never came](a-fault-test-waited-for-an-epoch-that-never-came.md) |  |
-| [Tests that could fail by chance](tests-that-could-fail-by-chance.md) |  |
 | [A flipped bit in a Parquet page without a checksum, or text cut between lines, changes the tensor](damage-that-leaves-a-valid-file.md) | input-24 |
 | [Ledger hosts that lose disk and record together found a new ledger](hosts-without-disk-and-record-found-a-ledger.md) | cluster 12 |
 | [Lost notes stopped erasures and drops](lost-notes-stopped-erasures.md) | cluster 14 |
@@ -45,6 +41,10 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A command that was stopped while it read a Delta table could abort](a-stopped-command-could-abort.md) |  |
+| [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
+| [A fault test waited for an epoch that never came](a-fault-test-waited-for-an-epoch-that-never-came.md) |  |
+| [Tests that could fail by chance](tests-that-could-fail-by-chance.md) |  |
 | [A copy that was not yet synced could be counted](an-unsynced-copy-was-counted.md) |  |
 | [A round that lacked a restarted block's gain could still end a fit](a-restarted-blocks-round-ended-a-fit.md) |  |
 | [A fit began again when its search's winner or its labels were lost](a-fit-began-again-for-its-lost-search.md) |  |
