@@ -36,3 +36,4 @@ The plugins are in `experiments/fault_scripts/`.
 - `test_reassigned_fits.py` failed in 2 of 16 runs with a node stopped for 3 s. The job then converged without the loss of a node that the test plants. We did not find why, and never saw it without the stop.
 - `test_under_a_log_link[poisson-log-large and sparse]` used 54% to 80% of its tolerance in 11 runs. No other fit varies as much against its bound.
 - The tests of `test_ledgers.py` write without the registry's repeats, so a write that is left in doubt fails them. Under load one refused write was.
+- `test_the_dashboard_answers_only_holders_of_its_token` did not find its job running in one of about 65 runs. Its times suggest that the listing waited 3.5 s for the leader, and showed a stall. The test now prints the metrics.

@@ -11,7 +11,9 @@ from pathlib import Path
 import psutil
 import xxhash
 
+from elastic_cp import Cluster
 from elastic_cp.cluster.storage import write_log
+from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.core import tree
 from tests.cluster.machines import Machines
 from tests.faults import recorded_node
@@ -96,8 +98,18 @@ class Testbed:
         return machines
 
     def __enter__(self):
-        self.machines.__enter__()
+        with contextlib.ExitStack() as on_failure:
+            self.machines.__enter__()
+            on_failure.callback(self.machines.__exit__)
+            assert until(self._have_all_joined)
+            on_failure.pop_all()
         return self
+
+    def _have_all_joined(self):
+        """A node that listens may have yet to reach the leader, and a job would then begin without it."""
+        with contextlib.suppress(ElasticError), Cluster(self.path) as cluster:
+            return sum(node.alive for node in cluster.nodes()) == len(self.members())
+        return False
 
     def __exit__(self, *_):
         self.machines.__exit__()
