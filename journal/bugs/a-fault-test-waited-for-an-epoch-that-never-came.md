@@ -23,6 +23,6 @@ That guess still mended some tests. `experiments/fault_scripts/hiccups.py` stops
 
 | Cause | Failures | Remedy |
 |---|---|---|
-| Waiting for as many held workers as the testbed has machines | 3 | Count the job's machines |
+| Waiting for as many held workers as the testbed has machines | 3 | None. Counting only the job's machines made the tests less strict, and was taken back. |
 | The silence ended the first save, and the brake allowed no step for another | 2 | The brake waits for the first save to begin |
 | The test needs a job that nothing else disturbs | 3 | None |

@@ -31,15 +31,6 @@ class Scenario:
         self.wait(job, lambda status: status["version"])
         return job
 
-    def held_everywhere(self, job):
-        """Until the job's workers wait at the brake. A busy host may have cost it a machine."""
-
-        def are_held(status):
-            held = len(Record(self.bed.record)["held"])
-            return status["state"] == "running" and held >= len(status["machines"])
-
-        self.wait(job, are_held)
-
     def release(self):
         self.bed.switches.off("brake")
 

@@ -4,8 +4,9 @@ import pytest
 
 from tests.faults import planted_node
 from tests.faults.checker.center import KEPT
+from tests.faults.record import Record
 from tests.faults.scenario import scenario
-from tests.faults.testbed import REASSIGNING
+from tests.faults.testbed import REASSIGNING, until
 
 IN_A_ASSIGNMENT, IN_A_SAVE = ("GetRange", "Recall"), ("ReadToSave", "ScoreWhole")
 
@@ -13,7 +14,7 @@ IN_A_ASSIGNMENT, IN_A_SAVE = ("GetRange", "Recall"), ("ReadToSave", "ScoreWhole"
 def held_on_every_node(s, *, saves=False, **options):
     s.bed.switches.on("brake", *["no-saves"] * (not saves))
     job = s.submit(grid=None, **options)
-    s.held_everywhere(job)
+    assert until(lambda: len(Record(s.bed.record)["held"]) >= len(s.bed.machines))
     return job, s.bed.machine_of(s.node("worker", but=["coordinator"])["id"])
 
 

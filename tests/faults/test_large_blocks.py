@@ -22,10 +22,9 @@ def observed(mode):
     return weights, {"unknown": [{MODES[mode]: n, "weight": 0.25} for n in range(0, SHAPE[mode], 3)]}
 
 
-def runs_without(job, machine):
-    """A busy host may have silenced the machine earlier. Then its death begins no further epoch."""
+def runs_without(job, machine, after_epoch):
     status = job.status()
-    return status.state == "running" and status.epoch > 1 and machine.name not in status.machines
+    return status.state == "running" and status.epoch > after_epoch and machine.name not in status.machines
 
 
 @pytest.mark.parametrize("unknown", ["station", "rider", "absent"])
@@ -46,8 +45,9 @@ def test_a_fit_outlives_two_machines_and_its_loss_recomputes(tmp_path, unknown):
         assert until(lambda: any(event.text.startswith("loaded") for event in job.logs()))
         data.unlink()
         for machine in bed.machines[3:]:
+            epoch = job.status().epoch
             machine.kill()
-            assert until(lambda: runs_without(job, machine)), (job.status(), job.logs())  # noqa: B023
+            assert until(lambda: runs_without(job, machine, epoch)), (job.status(), job.logs())  # noqa: B023
         bed.switches.off("brake")
         epsilon = job.finish(tmp_path / "result").summary.epsilon
     record, result = Record(bed.record), _read_result(tmp_path / "result")

@@ -3,8 +3,9 @@
 import pytest
 
 from tests.faults import planted_node
+from tests.faults.record import Record
 from tests.faults.scenario import scenario
-from tests.faults.testbed import IN_ROWS
+from tests.faults.testbed import IN_ROWS, until
 
 
 @pytest.mark.parametrize(
@@ -44,7 +45,7 @@ def test_a_planted_bug_in_the_recovery_is_caught(tmp_path, bug, rule):
     with scenario(tmp_path, 4, planted=True, **options) as played:
         played.bed.switches.on("brake")
         job = played.submit()
-        played.held_everywhere(job)
+        assert until(lambda: len(Record(played.bed.record)["held"]) >= len(played.bed.machines))
         played.bed.kill_nodes([played.node("worker", but=["coordinator"])["id"]])
         played.finish(job)
     assert rule in played.findings.broken
