@@ -43,6 +43,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 |---|---|
 | [A command that was stopped while it read a Delta table could abort](a-stopped-command-could-abort.md) |  |
 | [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
+| [An export could fail beside the migration of its job](an-export-failed-beside-the-migration.md) |  |
 | [A fault test waited for an epoch that never came](a-fault-test-waited-for-an-epoch-that-never-came.md) |  |
 | [Tests that could fail by chance](tests-that-could-fail-by-chance.md) |  |
 | [A copy that was not yet synced could be counted](an-unsynced-copy-was-counted.md) |  |

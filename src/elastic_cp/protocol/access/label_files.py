@@ -28,7 +28,11 @@ async def with_lists(control: Control, record: JobRecord, patience: Patience) ->
 
 async def whole_inputs(control: Control, record: JobRecord, patience: Patience) -> Inputs | None:
     found = await patience.with_ledger(partial(control.inputs, record))
-    return (await _lists(control, record, patience)).listed if found and found.is_bare else found
+    if not (found and found.is_bare):
+        return found
+    if record.lists is None:  # It has been migrated since it was read.
+        record = await patience.with_ledger(partial(control.job, record.id))
+    return (await _lists(control, record, patience)).listed
 
 
 async def _lists(control: Control, record: JobRecord, patience: Patience) -> JobLists:
