@@ -341,6 +341,19 @@ def test_no_argument_makes_the_gateway_read_or_write_its_own_files(site, jobs, t
     assert list(tmp_path.iterdir()) == [secret]
 
 
+def test_no_argument_names_a_result_that_the_gateway_has_fetched(site, jobs):
+    job, own = jobs["left out"], {"input/own.csv": b"card,station,tapped_at\na,b,2025-03-03 08:00\n"}
+    answer = site.call(
+        "analyst",
+        "cluster.submit",
+        files=own,
+        data={"paths": ["/own.csv"], "is_sent": True},
+        warm_start={"job": job, "version": site.cluster.job(job).status().version},
+        unknown=f"fetched-0/{job}/factors/card/part-000000.parquet",
+    )
+    assert "files that the call sends" in answer.last["error"]["message"] and not CARD.search(answer.body)
+
+
 def test_an_analysts_own_mistakes_are_explained(site):
     def refusal(**options):
         with pytest.raises(InputError) as raised:

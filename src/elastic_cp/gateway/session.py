@@ -77,7 +77,7 @@ class Session:
         function = getattr(_CLASSES[kind], name) if kind else FUNCTIONS[name]
         is_operator, declared = self._token.role == "operator", parameters_of(function)
         unpacking = Unpacking(
-            self._folder, self._cluster.config.data_folders, is_operator, self._named_result
+            self._folder, self._call.files, self._cluster.config.data_folders, is_operator, self._named_result
         )
         arguments = unpacking.arguments(function, given)
         if rule.is_of_own_jobs and not is_operator:

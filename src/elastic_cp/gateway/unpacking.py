@@ -32,16 +32,17 @@ _MAY_BE_A_PATH = re.compile(r"Path|Location|\bAny\b|\bobject\b|Callable|On[A-Z]|
 
 
 class Unpacking:
-    """`folder` has the call's files. `fetch` gives a result that was only named."""
+    """`folder` has the files that were `sent`, and the gateway's own. `fetch` gives a result by its name."""
 
     def __init__(
         self,
         folder: Path,
+        sent: Sequence[wire.File],
         data_folders: Sequence[str] | None,
         may_name_files: bool,
         fetch: Callable[[str, wire.ResultName], Result],
     ) -> None:
-        self._folder, self._data_folders = folder, data_folders
+        self._folder, self._sent, self._data_folders = folder, {own.name for own in sent}, data_folders
         self._may_name_files, self._fetch = may_name_files, fetch
         self.inputs: list[wire.Input] = []
 
@@ -60,7 +61,9 @@ class Unpacking:
             case "results":
                 return [self._fetch(name, each) for each in typed(name, value, list[wire.ResultName])]
             case "file":
-                return wire.within(self._folder, typed(name, value, str))
+                if typed(name, value, str) not in self._sent:
+                    raise InputError(f"{flag(name)} must name one of the files that the call sends")
+                return wire.within(self._folder, value)
             case "lookups":
                 return list(map(_bounded, typed(name, value, list[Lookup])))
             case "names":
