@@ -12,18 +12,18 @@ from elastic_cp.protocol.core.records import Hold, Roster
 
 def test_a_ledger_value_of_a_later_format_is_refused():
     value = registry.encode(Roster(drained=("a",)))
-    assert value[0] == 5
-    for number in (b"\1", b"\2", b"\3", b"\4", b"\5"):
+    assert value[0] == 6
+    for number in (b"\1", b"\2", b"\3", b"\4", b"\5", b"\6"):
         assert registry.decode(Entry(value=number + value[1:], revision=1), Roster).drained == ("a",)
-    with pytest.raises(ElasticError, match="holds format 6"):
-        registry.decode(Entry(value=b"\6" + value[1:], revision=1), Roster)
+    with pytest.raises(ElasticError, match="holds format 7"):
+        registry.decode(Entry(value=b"\7" + value[1:], revision=1), Roster)
 
 
 def test_a_stored_file_of_a_later_format_is_refused():
     data = stored_format.pack({0: np.arange(3)})
     assert stored_format.unpack(data, dict[int, np.ndarray])[0].tolist() == [0, 1, 2]
-    data[len(stored_format.MAGIC)] = 6
-    with pytest.raises(ElasticError, match="has format 6"):
+    data[len(stored_format.MAGIC)] = 7
+    with pytest.raises(ElasticError, match="has format 7"):
         stored_format.unpack(data, dict[int, np.ndarray])
 
 

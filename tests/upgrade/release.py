@@ -11,7 +11,7 @@ import pytest
 
 from tests.cli.running import COMMAND
 
-COMMITS = ("55dcf9d", "56597c8", "3c045e6", "b34adea", "6a687fa", "e85b66e", "fe49e0b7")
+COMMITS = ("55dcf9d", "56597c8", "3c045e6", "b34adea", "6a687fa", "e85b66e", "fe49e0b7", "94699a4e")
 ROOT = Path(__file__).parents[2]
 
 # Added to the release's versions.py. A fit is over too soon to be caught running, and on one host

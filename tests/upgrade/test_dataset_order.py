@@ -9,7 +9,7 @@ from elastic_cp import Cluster, InputError, inspect
 from tests.cli.dataset_support import KEY, STORED, day, taps, voided, write
 from tests.cli.test_dataset_order import REVERTS
 
-pytestmark = pytest.mark.parametrize("release", ["e85b66e", "fe49e0b7"], indirect=True)
+pytestmark = pytest.mark.parametrize("release", ["e85b66e", "fe49e0b7", "94699a4e"], indirect=True)
 GONE = taps(7)[-1]["card"]
 
 

@@ -16,7 +16,7 @@ from tests.cluster.test_backups import follow
 from tests.cluster.waiting import eventually
 from tests.upgrade.release import from_history
 
-pytestmark = pytest.mark.parametrize("release", ["e85b66e", "fe49e0b7"], indirect=True)
+pytestmark = pytest.mark.parametrize("release", ["e85b66e", "fe49e0b7", "94699a4e"], indirect=True)
 
 MONDAY = pd.Timestamp("2025-03-03")
 KEPT_FROM = pd.Timestamp("2025-03-05")
@@ -133,7 +133,8 @@ def test_a_backup_by_the_releases_manual_is_restored_by_todays(release, tmp_path
                 ["sh", "-c", blocks(manual, "sh")[0]], env=os.environ | places(machine), check=True
             )
         release.run("dataset", "keep-files", "--undo", "--cluster", file)
-        release.run("dataset", "drop", feed.name, "--before", "2025-03-14", "--cluster", file)
+        confirmed = ["--yes"] * (release.commit == "94699a4e")
+        release.run("dataset", "drop", feed.name, "--before", "2025-03-14", *confirmed, "--cluster", file)
         for machine in machines:
             machine.stop()
 

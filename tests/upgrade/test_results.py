@@ -48,7 +48,7 @@ def stored(release, tmp_path_factory):
     return folder
 
 
-def test_results_keep_every_figure(stored, tmp_path):
+def test_results_keep_every_figure(release, stored, tmp_path):
     for name in ("poisson", "gaussian", "negative-binomial"):
         result = elastic_cp.Result(stored / name)
         cells, predicted = json.loads((stored / f"{name}.json").read_text())
@@ -57,7 +57,8 @@ def test_results_keep_every_figure(stored, tmp_path):
 
     for name in ("poisson", "gaussian", "negative-binomial", "warm", "shared"):
         assert "Overview" in elastic_cp.Result(stored / name).report().read_text()
-    assert "an earlier release made this result" in (stored / "warm/report.html").read_text()
+    lacks_sums = release.commit != "94699a4e"
+    assert ("an earlier release made this result" in (stored / "warm/report.html").read_text()) == lacks_sums
 
     run("strip", stored / "poisson", "--public", "station,fare", "--out", tmp_path / "stripped")
     before, after = (

@@ -47,4 +47,5 @@ def test_a_new_client_writes_nothing_that_an_earlier_leader_cannot_read(release,
             with pytest.raises(LedgerUnavailable, match="earlier release"):
                 write()
     (value,) = stored(tmp_path / "cluster").values()
-    assert value[0] == {"6a687fa": 2, "e85b66e": 3, "fe49e0b7": 4}.get(release.commit, 1) < registry.FORMAT
+    assert value[0] == {"6a687fa": 2, "e85b66e": 3, "fe49e0b7": 4, "94699a4e": 5}.get(release.commit, 1)
+    assert value[0] < registry.FORMAT

@@ -28,7 +28,7 @@ from elastic_cp.tensor.stored.erased_rows import NONE_ERASED, ErasedRows
 
 T = TypeVar("T")
 
-FORMAT = 5
+FORMAT = 6
 FORMAT_WITH_SUMS = 5
 LEAST_PREDICTIVE_FIT = 0.02
 """Shuffled columns score less."""

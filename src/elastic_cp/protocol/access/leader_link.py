@@ -113,7 +113,7 @@ class LeaderLink:
         """One quiet attempt, beside whatever the caller does before its first request."""
         with contextlib.suppress(ElasticError):
             async with self._peeking:
-                self._note_lease(*await self._registry.peek_lease())
+                self._note_lease(self._registry, *await self._registry.peek_lease())
             if self.lease:
                 await ask(self._network, self.lease.leader.address, Greet(), LATE_S)
 
@@ -231,7 +231,7 @@ class LeaderLink:
                     return self.lease, self._revision
                 with contextlib.suppress(LedgerUnavailable):
                     if (found := await registry.peek_lease())[0]:
-                        self._note_lease(*found)
+                        self._note_lease(registry, *found)
                         return found
             return await registry.lease()
 
@@ -240,11 +240,12 @@ class LeaderLink:
             await distance.sleep(PEEK_S, 4)
             return await registry.lease()
 
-        self._note_lease(*await first(peek(), read_later()))
+        self._note_lease(registry, *await first(peek(), read_later()))
 
-    def _note_lease(self, lease: Lease | None, revision: int) -> None:
+    def _note_lease(self, registry: Registry, lease: Lease | None, revision: int) -> None:
+        """An earlier release's leader is passed over, since it would ignore what it does not know."""
         self._revision, self._read_at = revision, now()
-        self._follow(lease)
+        self._follow(lease if registry.is_of_this_release else None)
 
     def _follow(self, lease: Lease | None) -> None:
         if lease != self.lease:

@@ -42,7 +42,7 @@ Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 OnStall: TypeAlias = Callable[[str], None]
 """Is told the reason, every second for as long as the stall lasts."""
 
-FORMAT = 5
+FORMAT = 6
 LEASE_KEY = "seat"
 REMEMBERED_WRITES = 64
 REMEMBERED_TIMINGS = 64
@@ -218,7 +218,8 @@ class Registry:
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._writes: list[_Write] = []
-        self._may_write = False
+        self.is_of_this_release = False
+        """Whether the lease was this release's when it was last read."""
         """Whether the lease has been seen not to be an earlier release's."""
 
     def with_stall_timeout(self, timeout_s: float, stalls: list[Stalled]) -> "Registry":
@@ -550,13 +551,13 @@ class Registry:
             return None
 
     def _lease(self, entry: Entry | None) -> tuple[Lease | None, int]:
-        self._may_write = entry is None or entry.value[0] == FORMAT
+        self.is_of_this_release = entry is None or entry.value[0] == FORMAT
         return (decode(entry, Lease), entry.revision) if entry else (None, 0)
 
     async def _require_this_release(self) -> None:
-        if not self._may_write:
+        if not self.is_of_this_release:
             self._lease(await self._ledger.read(LEASE_KEY))
-        if not self._may_write:
+        if not self.is_of_this_release:
             raise LedgerUnavailable(
                 "an earlier release led this cluster last; upgrade and start its machines"
             )

@@ -14,7 +14,7 @@ from elastic_cp.protocol.core.ports import Epoch
 
 T = TypeVar("T")
 
-FORMAT = 5
+FORMAT = 6
 """Earlier ones are read alike. Format 2 added a layout of blocks, and 3 sparse rows in a shard."""
 MAGIC = b"ECPF"
 HEADER = struct.Struct("<4sIQ")
