@@ -4,9 +4,12 @@ import random
 from collections import Counter
 from datetime import datetime, timedelta
 
+import pyarrow as pa
 import pytest
 
 from elastic_cp import InputError, fit, inspect, verify
+from elastic_cp.tensor.input.columns import order
+from elastic_cp.tensor.source import InputOptions, Mode
 from tests.cli.dataset_support import FITTED, KEY, taps, voided, write
 from tests.cli.on_nodes import verify_on_nodes
 
@@ -17,6 +20,7 @@ SPELLINGS = {
     "times": lambda step: NOON + timedelta(milliseconds=step),
     "day first": lambda step: f"{NOON + timedelta(days=9 * step):%d/%m/%Y %H:%M}",
     "dates": lambda step: (NOON + timedelta(days=step)).date(),
+    "far times": lambda step: NOON.replace(year=(1601, 1753, 2025, 2999, 9998)[step]),
 }
 
 
@@ -90,3 +94,34 @@ def test_a_column_of_small_versions_is_not_taken_for_counts(tmp_path):
     rows = [row | {"time": row["time"].date(), "version": 1 + at % 3} for at, row in enumerate(taps(0))]
     write(tmp_path / "a.parquet", rows)
     assert inspect(tmp_path, modes=["card", "station", "time"], key=KEY, order="version").rows == 200
+
+
+def later_wins(cells, kind=None, **options):
+    mode = Mode(name="updated", kind="integer", label_type="auto")
+    found = order.numbers(pa.array(cells, kind), mode, InputOptions.for_new_job(options))
+    return bool((found[1:] > found[:-1]).all() and found[0] > order.LEAST)
+
+
+@pytest.mark.parametrize("zone", [None, "Europe/Berlin", "America/New_York", "Australia/Lord_Howe"])
+def test_any_later_time_is_greater(zone):
+    rng, first = random.Random(0), datetime(2, 1, 3)
+    anywhen = (first + timedelta(milliseconds=rng.randrange(9990 * 365 * 86_400_000)) for _ in range(300))
+    edges = (datetime(1970, 1, 1) + timedelta(seconds=sign * 9.2e9) for sign in (-1, 1))
+    around = (edge + timedelta(milliseconds=250 * step) for edge in edges for step in range(-9, 9))
+    nights = (datetime(2025, *day) for day in ((3, 9), (3, 30), (4, 6), (10, 5), (10, 26), (11, 2)))
+    changes = (night + timedelta(seconds=7 * step) for night in nights for step in range(2500))
+    assert later_wins(sorted({*anywhen, *around, *changes}), pa.timestamp("ms"), timezone=zone)
+
+
+def test_the_cells_that_datasets_have_stored_keep_their_meaning():
+    mode = Mode(name="updated", kind="integer", label_type="int64", time_part="instant")
+    times = pa.array([datetime(1900, 1, 1), NOON, datetime(2199, 12, 31)], pa.timestamp("ns"))
+    assert order.numbers(times, mode, InputOptions()).tolist() == times.view(pa.int64()).to_pylist()
+
+
+@pytest.mark.parametrize("form", ["%d%m%Y%H%M%S", "%m%d%Y", "%d%m%y%H%M", "%Y%m%d%H%M%S"])
+@pytest.mark.parametrize("kind", [str, int])
+def test_times_of_digits_go_by_their_format(form, kind):
+    times = [datetime(2024, 12, 31, 23), datetime(2025, 3, 31, 23), datetime(2025, 4, 1, 1)]
+    assert later_wins([kind(f"{time:{form}}") for time in times], time_format=form)
+    assert later_wins([kind(number) for number in (1, 2, 10, 31032025)], time_format=form)

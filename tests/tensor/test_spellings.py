@@ -135,3 +135,10 @@ def test_a_warm_start_finds_an_id_under_another_spelling(earlier, now):
     known = EarlierRows(Labels.from_arrow(pa.array(earlier)), np.array([[1.0], [2.0]]))
     rows = earlier_rows({"a": known}, "a", Labels.from_arrow(pa.array(now)), 1)
     np.testing.assert_array_equal(rows.ravel(), [2, np.nan, 1])
+
+
+@pytest.mark.parametrize("form", ['="{}"', '"=""{}"""', ' ="{}" '])
+def test_cells_that_are_wrapped_for_a_spreadsheet_are_the_plain_ones(tmp_path, form):
+    write(tmp_path / "a.csv", f"card,stop,count\n{form.format('0107')},=A,{form.format(3)}\n")
+    write(tmp_path / "b.csv", "card,stop,count\n0107,B,2\n")
+    assert read(tmp_path).rows == [("0107", "=A", 3), ("0107", "B", 2)]

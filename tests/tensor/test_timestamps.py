@@ -202,3 +202,20 @@ def test_int96_is_utc_if_its_writer_says_so_and_does_not_wrap(tmp_path):
     assert local(path) == ("2500-03-09", 21)
     with pytest.raises(InputError, match="--timezone"):
         read(path, modes=PARTS)
+
+
+@pytest.mark.parametrize("day", ["2568-03-10", "1403/12/20", "10/03/2568", "1446-09-10", "0114-03-10"])
+def test_the_years_of_other_calendars_are_refused(tmp_path, day):
+    path = write_times(tmp_path, [f"{day} 08:10:{second:02}" for second in range(20)])
+    with pytest.raises(InputError, match=f"column 't': '{day}.* calendar"):
+        read(path, modes=("a", "t:weekday"), date_order="dmy" if day[2] == "/" else None)
+    assert read(path, modes=("a", "t:hour"), date_order="dmy" if day[2] == "/" else None).rows[0] == (
+        "x",
+        8,
+        1,
+    )
+
+
+def test_a_few_broken_clocks_are_no_other_calendar(tmp_path):
+    path = write_times(tmp_path, ["2568-03-10 08:00", "2025-03-10 08:00", "2025-03-10 09:00"])
+    assert len(read(path, modes=("a", "t:date")).rows) == 3

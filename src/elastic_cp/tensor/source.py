@@ -30,7 +30,7 @@ Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
 
 MOST_MODES = 8
-READER_EDITION = 8
+READER_EDITION = 9
 MISSING = ("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT", "NULL", "null", "None", "\\N")
 """What R, spreadsheets, pandas and databases write for a missing cell."""
 FORMULA_ERRORS = ("#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!")
@@ -229,6 +229,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     def trims_zero_bytes(self) -> bool:
         """An earlier release's dataset has them in its labels and keys."""
         return self.spelling_edition >= 8
+
+    @property
+    def unwraps_formulas(self) -> bool:
+        """An earlier release's dataset or result has `="007"` as a label."""
+        return self.spelling_edition >= 9 and not self.exact_labels
 
     @property
     def may_drop_rows(self) -> bool:

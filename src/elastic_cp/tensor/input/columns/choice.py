@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import is_bytes, is_text
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, TIME_PARTS
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
 from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns import counts, doubts, order, samples
 from elastic_cp.tensor.input.columns.cells import BadCell, unusable
@@ -28,6 +28,7 @@ from elastic_cp.tensor.input.columns.timestamps import (
     holds_timestamps,
     lacks_dates,
     lacks_seconds,
+    refuse_other_calendars,
     shown_date_order,
 )
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
@@ -395,6 +396,11 @@ def _time_mode(
     shown = options.date_order or shown_date_order(cells, samples.spread_rows(table, column), options)
     mode = Mode(name=name, kind="text", label_type="date32", time_part=part, date_order=shown)
     mode = replace(mode, undated=lacks_dates(cells, options))
+    try:
+        if len(cells) and (options.keeps_times or part not in PARTS_OF_A_DAY):
+            refuse_other_calendars(samples.thinned(cells), shown, options)
+    except BadCell as bad:
+        raise InputError(f"{table.path}, column {column!r}: {bad}") from None
     count = TIME_PARTS[part]
     return mode if count is None else replace(mode, kind="integer", label_type="int64", declared=(0, count))
 

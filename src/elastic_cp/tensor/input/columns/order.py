@@ -5,6 +5,7 @@ fill such a column only in their corrections. Ties go by the files' names, and t
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import chain
 
 import numpy as np
@@ -14,13 +15,15 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
-from elastic_cp.tensor.input.columns import cells, samples
-from elastic_cp.tensor.input.columns.timestamps import read_instants, shown_date_order
+from elastic_cp.tensor.input.columns import cells, samples, timestamps
+from elastic_cp.tensor.input.columns.time_spellings import NUMBER_FORMATS
 from elastic_cp.tensor.input.formats.table import Table
 from elastic_cp.tensor.source import BY_ADD, INSTANT, InputOptions, Mode
 
 LEAST = np.iinfo(np.int64).min
 _NUMBER = r"\s*[-+]?[0-9]+(\.[0-9]*)?\s*"
+_DIGITS_IN_ORDER = ("%Y%m%d%H%M%S%f", "%y%m%d%H%M%S%f", "%Y%j%H%M%S%f")
+"""Times in these formats, or in their beginnings, sort as their numbers do."""
 _NEITHER = "is neither a whole number nor a time, so it cannot be an --order"
 
 
@@ -40,10 +43,12 @@ def described(table: Table, options: InputOptions) -> Mode | None:
     mode = Mode(name=name, kind="integer", label_type="auto")
     if (sample := next(filter(len, (samples.filled(run, options) for run in runs)), None)) is None:
         return mode
-    if not _has_times(sample):
+    if not _has_times(sample, options):
         return replace(mode, label_type="int64")
-    date_order = options.date_order or shown_date_order(sample, samples.spread_rows(table, own), options)
-    return replace(mode, label_type="int64", time_part=INSTANT, date_order=date_order)
+    shown = options.date_order or timestamps.shown_date_order(
+        sample, samples.spread_rows(table, own), options
+    )
+    return replace(mode, label_type="int64", time_part=INSTANT, date_order=shown)
 
 
 def merged(views: Sequence[tuple[str, Mode | None]]) -> Mode | None:
@@ -69,18 +74,26 @@ def numbers(column: pa.Array, mode: Mode, options: InputOptions) -> Array:
     if not len(rows):
         return found
     filled = decoded(column if empty is None else column.take(as_arrow(rows)))
-    has_times = _has_times(filled) if mode.label_type == "auto" else mode.time_part
+    has_times = _has_times(filled, options) if mode.label_type == "auto" else mode.time_part
     try:
-        found[rows] = _instants(filled, mode, options) if has_times else _whole_numbers(filled)
+        found[rows] = (
+            timestamps.in_order(filled, mode.date_order, options) if has_times else _whole_numbers(filled)
+        )
     except cells.BadCell as bad:
         raise cells.BadCell(int(rows[bad.row]), str(bad)) from None
     return found
 
 
-def _has_times(filled: pa.Array) -> bool:
-    return (
-        not samples.all_match(filled, _NUMBER) if is_text(filled.type) else pa.types.is_temporal(filled.type)
-    )
+def _has_times(filled: pa.Array, options: InputOptions) -> bool:
+    if pa.types.is_temporal(filled.type) or (is_text(filled.type) and not samples.all_match(filled, _NUMBER)):
+        return True
+    given = options.time_format or ""
+    if given in NUMBER_FORMATS or any(own.startswith(given) for own in _DIGITS_IN_ORDER):
+        return False
+    with suppress(cells.BadCell):
+        timestamps.written_seconds(filled[: samples.CELLS_MATCHED], None, options)
+        return timestamps.follows_format(filled, options)
+    return False
 
 
 def _whole_numbers(filled: pa.Array) -> Array:
@@ -88,9 +101,3 @@ def _whole_numbers(filled: pa.Array) -> Array:
         return as_numpy(cells.integer_labels(filled))
     except cells.BadCell as bad:
         raise cells.bad_cell(filled, bad.row, _NEITHER) from None
-
-
-def _instants(filled: pa.Array, mode: Mode, options: InputOptions) -> Array:
-    """A time that the clocks skipped comes with its sign bit turned, which would put it first."""
-    nanoseconds = read_instants(filled, mode.date_order, options).nanoseconds
-    return np.where(nanoseconds < LEAST // 2, nanoseconds ^ LEAST, nanoseconds)

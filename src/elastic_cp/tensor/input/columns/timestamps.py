@@ -35,6 +35,11 @@ HOUR_S, DAY_S = 3600, 86400
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _DAYS_ALLOWED = range((date(2, 1, 1) - _EPOCH.date()).days, (date(9999, 1, 1) - _EPOCH.date()).days)
 
+_MOST_NANOSECONDS_S = 9_200_000_000
+"""So many seconds before or after 1970 fit in 64 bits as nanoseconds, with room at both ends."""
+_OTHER_CALENDARS = {"Taiwanese": (80, 150), "Iranian or Islamic": (1350, 1500), "Thai": (2520, 2650)}
+"""The years around the present, as those count them."""
+
 _FEWEST_TIMES = 10
 _EXCEL_EPOCH_DAYS = 25569
 _EARLIEST_UNIX_S = 10**8
@@ -110,17 +115,53 @@ def read_instants(
     column: pa.Array, order: DateOrder | None, options: InputOptions, *, undated: bool = False
 ) -> Instants:
     """With `--timezone` local times become UTC's. One that the clocks skipped equals no other."""
-    column = decoded(column)
-    if is_text(column.type) and not options.time_format and (stamps := _iso(column)) is not None:
-        column = stamps
-    written, zoned = _checked_seconds(column, "hour" if undated else "date", order, options)
-    nanoseconds = written * 10**9 + _nanoseconds(column, options)
+    written, fractions, zoned = _in_full(column, "hour" if undated else "date", order, options)
+    nanoseconds = written * 10**9 + fractions
     if options.timezone and not (zoned or undated):
         seconds = _as_utc(written, zone := _local_zone(options))
         nanoseconds -= (ahead := written - seconds) * 10**9
         if options.spelling_edition >= 7:
             nanoseconds[offsets(seconds, zone) != ahead] ^= np.iinfo(np.int64).min
     return Instants(nanoseconds, zoned)
+
+
+def in_order(column: pa.Array, order: DateOrder | None, options: InputOptions) -> np.ndarray:
+    """Numbers that rise with the times: UTC's nanoseconds from 1678 to 2261, and milliseconds beyond.
+
+    The times that the clocks skipped share the last millisecond before the change.
+    """
+    seconds, fractions, zoned = _in_full(column, "date", order, options)
+    if options.timezone and not zoned:
+        written, seconds = seconds, _as_utc(seconds, zone := _local_zone(options))
+        skipped = np.flatnonzero(offsets(seconds, zone) != written - seconds)
+        if len(skipped):
+            change = _change_near(seconds[skipped], zone)
+            into_gap_s = written[skipped] - change - offsets(change - 1, zone)
+            seconds[skipped], fractions[skipped] = change - 1, 999 * 10**6 + 1 + 10 * into_gap_s
+    inside = seconds.clip(-_MOST_NANOSECONDS_S, _MOST_NANOSECONDS_S - 1)
+    beyond = (seconds - inside) * 1000 + fractions // 10**6 + (seconds > inside) * 10**9
+    return np.asarray(inside * 10**9 + np.where(seconds == inside, fractions, beyond))
+
+
+def _change_near(utc_seconds: np.ndarray, zone: tzinfo) -> np.ndarray:
+    """The first second of the new offset, where the clocks change within a day of each."""
+    low, high = utc_seconds - DAY_S, utc_seconds + DAY_S
+    before = offsets(low, zone)
+    while (high - low > 1).any():
+        is_before = offsets(middle := (low + high) // 2, zone) == before
+        low, high = np.where(is_before, middle, low), np.where(is_before, high, middle)
+    return np.asarray(high)
+
+
+def _in_full(
+    column: pa.Array, part: str, order: DateOrder | None, options: InputOptions
+) -> tuple[np.ndarray, np.ndarray, bool]:
+    """The written seconds, the nanoseconds past them, and whether they are UTC's."""
+    column = decoded(column)
+    if is_text(column.type) and not options.time_format and (stamps := _iso(column)) is not None:
+        column = stamps
+    written, zoned = _checked_seconds(column, part, order, options)
+    return written, _nanoseconds(column, options).astype(np.int64), zoned
 
 
 def repeated_quarters(nanoseconds: np.ndarray, options: InputOptions) -> set[tuple[int, int]]:
@@ -158,6 +199,19 @@ def _checked_seconds(column: pa.Array, part: str, order: DateOrder | None, optio
     if zoned and options.timezone is None:
         raise BadCell(0, "the timestamps carry a zone; name the local one, as in --timezone Europe/London")
     return seconds, zoned
+
+
+def refuse_other_calendars(cells: pa.Array, order: DateOrder | None, options: InputOptions) -> None:
+    """Of a file's sample. A few such years are broken clocks, and a flawed cell is refused later."""
+    try:
+        seconds = written_seconds(cells, order, options)[0]
+    except (BadCell, pa.ArrowException):
+        return
+    years = seconds.astype("datetime64[s]").astype("datetime64[Y]").astype(np.int64) + _EPOCH.year
+    for name, (first, last) in _OTHER_CALENDARS.items():
+        if 2 * np.count_nonzero(is_theirs := (first <= years) & (years <= last)) > len(years):
+            cause = f"seems to have a year of the {name} calendar, so its weekday would be wrong"
+            raise bad_cell(cells, int(is_theirs.argmax()), f"{cause}; write Gregorian dates")
 
 
 def on_service_days(seconds: np.ndarray, options: InputOptions) -> np.ndarray:
