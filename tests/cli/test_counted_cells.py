@@ -49,3 +49,13 @@ def test_the_tensor_and_its_sums_are_those_of_the_files(cluster, taps, asked):
         assert (one.axes, one.values.dtype) == (other.axes, other.values.dtype)
         assert np.array_equal(np.sort(one.values, None), np.sort(other.values, None))
     assert verify(stored, taps[0]).agrees
+
+
+def test_more_cells_than_64_bits_can_number_are_fitted(cluster, tmp_path):
+    rng, modes = np.random.default_rng(0), ["origin", *"abcdef"]
+    rows = pd.DataFrame({name: rng.integers(3000, size=9000) for name in ["card", *modes]})
+    rows["card"] = np.arange(len(rows))
+    rows.to_parquet(path := tmp_path / "wide.parquet", index=False)
+    (dataset := cluster.dataset("wide")).add(path, modes=["card", *modes], no_key=True)
+    for own in (dataset, path):
+        assert fit(own, 1, cluster=cluster, modes=modes, count_rows=True).summary.total == len(rows)

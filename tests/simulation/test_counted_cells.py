@@ -13,6 +13,7 @@ from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import cell_counts, cell_steps
 from elastic_cp.protocol.windows import scans, size_estimate
+from elastic_cp.tensor.sums import cells as cell_tables
 from tests.simulation import inputs, users
 from tests.simulation.dataset_users import Taps
 from tests.simulation.feeds import Feed, feeds
@@ -71,6 +72,28 @@ def test_a_fault_in_any_step_changes_no_count(step, fault):
 def test_rows_with_too_many_cells_are_shuffled():
     limits = [(scans, "FEW_CELLS", 1), (scans, "CELLS_A_ROW", 1)]
     assert not fitted(lambda world: world.when(request("Shuffle")), 1, limits).layout.grid.is_counted
+
+
+def test_a_lost_block_is_counted_again_in_tables_that_keep_the_bound():
+    """The second count may find other files together on a node."""
+
+    def strike(world):
+        def lower_the_bound(_):
+            patch.setattr(cell_counts, "cells_worth_counting", lambda *_: 0)
+            patch.setattr(cell_tables, "FEW_CELLS", 0)
+            patch.setattr(cell_tables, "MOST_ADDED_CELLS", 0)
+            for place in world.places:
+                place.lose_power()
+            for place in world.places:
+                place.start()
+
+        counts.append(count(world, "request", ("Rebuild",)))
+        return world.when(request("Work"), lower_the_bound)
+
+    counts = []
+    with pytest.MonkeyPatch.context() as patch:
+        assert fitted(strike, limits=[(cell_steps, "ROWS_A_COUNTER", 10**9)]).layout.grid.is_counted
+    assert counts[0]
 
 
 def play_among_many(story, cells=10**4):

@@ -23,21 +23,26 @@ from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import GetParts, Parts, span_of_index
 from elastic_cp.protocol.windows.progress import GetShareDone
+from elastic_cp.protocol.windows.scans import Scanner
 from elastic_cp.protocol.windows.versions import readable, tile_files, window_of
 from elastic_cp.resources import thread_pool
 from elastic_cp.tensor.blocks.builder import BlockBuilder
+from elastic_cp.tensor.blocks.cell_builder import opened_from
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.input import batch_reader
 from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.scatter.chunks import split
 from elastic_cp.tensor.scatter.placed import of_piece
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.stored import erasures, precedence, schemas
 from elastic_cp.tensor.stored.batches import batches
+from elastic_cp.tensor.stored.cell_counter import columns_of_cells
 from elastic_cp.tensor.stored.columns import range_grid, stored_form
 from elastic_cp.tensor.stored.range_rewrite import Plan
 from elastic_cp.tensor.stored.window import Question
+from elastic_cp.tensor.sums.cells import totals
 from elastic_cp.tensor.sums.tally import summed_modes
 
 EPOCH, SALT = Epoch("job", 1), bytes(range(16))
@@ -134,8 +139,22 @@ class HeldDataset:
             yield asyncio.run(open_block(self, self._parts, _sent(request), question))
 
     def opened_cells(self, count, **options):
+        return self._cells_of(opened for opened, _ in self.opened_blocks(count, **options))
+
+    def counted_cells(self, **options):
+        """As if each file had a node of its own. None if the question is not one for counting."""
+        inputs, question = self._ask(options)
+        if not columns_of_cells(question, modes := inputs.schema.modes):
+            return None
+        scanner = Scanner(self._parts, self.threads, Pool(), question)
+        located = (ranges.locate_tiles(self, own) for own in tile_files(inputs.sources))
+        tables = [asyncio.run(scanner.count([own], modes, 1 << 24)).compact() for own in located]
+        form = RowFormat(inputs.schema, Grid((1,) * len(modes), 0), Settling.ADD_EQUALS, 1, 0)
+        return self._cells_of([opened_from(list(totals(tables)), form, 0, False, Pool())])
+
+    def _cells_of(self, blocks):
         cells = {}
-        for opened, _ in self.opened_blocks(count, **options):
+        for opened in blocks:
             long_mode = opened.block.slice_mode
             block, labels = opened.block, [each.to_list() for each in opened.labels]
             rows = list(block.indices.T)

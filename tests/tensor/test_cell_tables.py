@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core import codec
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.sums.cells import CellCounts, SparseCounts, total
+from elastic_cp.tensor.sums.cells import FEW_CELLS, CellCounts, SparseCounts, total, totals
 
 
 def random_table(draw, axes):
@@ -49,3 +49,17 @@ def test_a_mostly_empty_table_takes_two_bytes_a_cell_and_cannot_be_added_outside
     assert sparse.steps.nbytes == 2 * 500
     with pytest.raises(ValueError, match="malformed"):
         total([replace(sparse, labels=dict.fromkeys("ab", Labels(np.arange(99))))])
+
+
+def test_tables_with_other_labels_are_not_added_into_a_larger_one():
+    """Their sum would have over 2**32 cells."""
+
+    def table(first):
+        labels = dict.fromkeys("abc", Labels(np.arange(first, first + 30)))
+        return CellCounts(labels, np.eye(30, dtype=np.uint8)[None].repeat(30, 0))
+
+    tables = [table(30 * at) for at in range(64)] + [table(0)]
+    found = [own.dense() for own in totals([own.compact() for own in tables])]
+    assert max(own.counts.size for own in found) <= FEW_CELLS
+    assert sum(map(by_cell, found), Counter()) == sum(map(by_cell, tables), Counter())
+    assert len(list(totals([table(0), table(1), table(2)]))) == 1

@@ -165,3 +165,18 @@ def test_outages_mark_the_cells_that_they_touch(tmp_path, day_starts):
     assert cells_of("S0") == {night}
     assert cells_of("S1") == {night, (first + 1, 6), (first + 1, 7)}
     assert unknown[stations.index("Dark")].all()
+
+
+def test_a_label_whose_signed_values_cancel_in_one_table_stays_in_the_others(tmp_path, monkeypatch):
+    monkeypatch.setattr(tables, "MOST_HOURLY_CELLS", 400)
+    monkeypatch.setattr(tables, "MOST_CELLS", 1000)
+    times = [MONDAY, MONDAY + pd.Timedelta(days=1)]
+    quiet = pd.DataFrame({"card": "C1", "station": "Quiet", "time": times, "fare": 0, "cents": [5.0, -5.0]})
+    rows = pd.concat([taps(5).assign(time=lambda own: MONDAY + (own.time - MONDAY) * 2), quiet])
+    sums, *_ = loaded(tmp_path / "a.parquet", rows, value="cents")
+    assert {(HOUR, "station"), (DAY, "station")} <= {table.axes for table in sums.tables}
+    assert_exact(sums, rows, "cents")
+
+
+def test_a_long_mode_without_labels_so_far_allows_no_table_of_all_modes():
+    assert max(map(len, planned(dict.fromkeys("abcdef", 3000) | {"origin": 0}))) == 1

@@ -11,13 +11,14 @@ See journal/counting-cells-where-they-lie.md.
 """
 
 import asyncio
+import itertools
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -33,19 +34,18 @@ from elastic_cp.protocol.core.timeline import note_size, span
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
-from elastic_cp.protocol.windows.scans import Scanner, cells_worth_counting
+from elastic_cp.protocol.windows.scans import MOST_CELLS, Scanner, cells_worth_counting
 from elastic_cp.tensor.blocks.builder import BlockBuilder
 from elastic_cp.tensor.blocks.cell_builder import opened_from
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.survey import Survey, merge_surveys
-from elastic_cp.tensor.scatter.receipts import Stretch
+from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored.window import Question
-from elastic_cp.tensor.sums.cells import CellCounts, SparseCounts, total
+from elastic_cp.tensor.sums.cells import Cells, totals
 
 T = TypeVar("T")
-Cells: TypeAlias = CellCounts | SparseCounts
 
 HELD_S = 30.0
 """After the coordinator was last heard."""
@@ -77,7 +77,7 @@ class HoldCells(Request[float], frozen=True):
     seconds: float
 
 
-class SumCells(Request[Cells], frozen=True):
+class SumCells(Request[list[Cells]], frozen=True):
     """One block's cells in the tables of these nodes."""
 
     epoch: Epoch
@@ -123,7 +123,7 @@ class _Table:
     scope: Scope = field(default_factory=Scope)
     end: asyncio.TimerHandle | None = None
     share_done: float = 0.0
-    counted: tuple[Question, CellCounts] | None = None
+    counted: tuple[Question, list[Cells]] | None = None
 
 
 class CellTables:
@@ -157,11 +157,20 @@ class CellTables:
         question = await host.threads.quick(lambda: stored_format.unpack(request.question, Question))
         scanner = Scanner(self._parts, table.threads, pool, question, partial(setattr, table, "share_done"))
         memory = min(pool.budget, host.me.memory_bytes)
-        most = cells_worth_counting(request.rows_a_node, memory) if request.rows_a_node else math.inf
+        most, modes = cells_worth_counting(request.rows_a_node or math.inf, memory), question.schema.modes
+
+        async def in_halves(own: Sequence[LocatedTiles]) -> list[Cells]:
+            """Other files may meet here than in the first count, where each was within the bound."""
+            if counts := await scanner.count(own, modes, most if len(own) > 1 else MOST_CELLS):
+                return [await table.threads.compute(counts.compact)]
+            assert len(own) > 1
+            return [*await in_halves(own[: len(own) // 2]), *await in_halves(own[len(own) // 2 :])]
+
         with span("CountCells", epoch=request.epoch.number):
-            if (counts := await scanner.count(files, question.schema.modes, most)) is None:
+            if (counts := await scanner.count(files, modes, most)) is None:
+                table.counted = None if request.rows_a_node else (question, await in_halves(files))
                 return None
-            table.counted, table.share_done = (question, counts), 1.0
+            table.counted, table.share_done = (question, [counts]), 1.0
             return await table.threads.compute(lambda: counts.survey(question.schema))
 
     async def _hold(self, request: HoldCells) -> float:
@@ -179,17 +188,20 @@ class CellTables:
             seconds, lambda: self._tables.pop(epoch).scope.close()
         )
 
-    async def _sum(self, request: SumCells) -> Cells:
+    async def _sum(self, request: SumCells) -> list[Cells]:
         table = self._tables.get(request.epoch)
         if request.counters != [self._me]:
             parts = await self._ask(request.counters, lambda own: replace(request, counters=own))
-            return await (table or self._host).threads.compute(lambda: total(parts).compact())
+            return await (table or self._host).threads.compute(lambda: _packed(itertools.chain(*parts)))
         if table is None or table.counted is None:
             raise Refused("stale", f"{self._host.me.id} no longer has the cells that it counted")
-        question, own = table.counted
-        return await table.threads.compute(
-            lambda: own.of_block(question.schema, request.grid, request.block).compact()
-        )
+        question, tables = table.counted
+        own = (each.dense().of_block(question.schema, request.grid, request.block) for each in tables)
+        return await table.threads.compute(lambda: [each.compact() for each in own])
+
+
+def _packed(parts: Iterable[Cells]) -> list[Cells]:
+    return [own.compact() for own in totals(list(parts))]
 
 
 async def open_cells(session: Session, drafts: Drafts, request: OpenCells) -> None:
@@ -202,11 +214,11 @@ async def open_cells(session: Session, drafts: Drafts, request: OpenCells) -> No
             request.mesh,
             lambda own: SumCells(request.epoch, own, form.grid, block),
         )
-        cells = await compute(lambda: total(parts))
+        tables = await compute(lambda: list(totals(list(itertools.chain(*parts)))))
     parts.clear()
     pool, binary = session.pool_for_loading(form.grid, form.rows), loss_named(request.loss).binary
-    opened = await compute(lambda: opened_from(cells, form, block, binary, pool))
+    opened = await compute(lambda: opened_from(tables, form, block, binary, pool))
     builder = BlockBuilder(form, block)
     builder.adopt(opened)
     drafts.by_block[block] = draft = Draft(builder, form.pieces)
-    draft.accept([Stretch(0, 0, opened.rows, cells.unsent)], None)
+    draft.accept([Stretch(0, 0, opened.rows, sum((own.unsent for own in tables), Unsent()))], None)

@@ -25,13 +25,13 @@ from elastic_cp.tensor.stored.columns import Holding
 from elastic_cp.tensor.stored.precedence import options_of_result
 from elastic_cp.tensor.stored.window import Question
 from elastic_cp.tensor.sums import cells
-from elastic_cp.tensor.sums.cells import CellCounts
+from elastic_cp.tensor.sums.cells import Cells
 
 
 class Summed(msgspec.Struct, frozen=True, eq=False):
     margin: Margin
     sample: CellSample
-    counts: CellCounts | None = None
+    counts: list[Cells] = []
     """Further rows, in a form that is several times smaller than a margin."""
 
 
@@ -48,13 +48,9 @@ class SumBy(Request[Summed], frozen=True):
     sampled_share: float = 0.0
 
     def add(self, replies: Sequence[Summed]) -> Summed:
-        counts, sample = (
-            [own.counts for own in replies if own.counts],
-            CellSample.union(own.sample for own in replies),
-        )
-        return Summed(
-            Margin.total([own.margin for own in replies]), sample, cells.total(counts) if counts else None
-        )
+        counts = [own.compact() for own in cells.totals([each for own in replies for each in own.counts])]
+        sample = CellSample.union(own.sample for own in replies)
+        return Summed(Margin.total([own.margin for own in replies]), sample, counts)
 
     @property
     def counted(self) -> Schema:
@@ -83,8 +79,8 @@ async def _of_dataset(by: Sequence[str], clock: Clock | None, loss: str, query: 
     schema = margins.schema_for(clock.modes if clock else by, inputs.schema, filters)
     request = SumBy(query.shares, schema, options, len(by), clock, loss, inputs.sources[0].holding)
     margin = (summed := await query.call(query.shares[0].address, request)).margin
-    if summed.counts:
-        margin.add_counts(summed.counts, request.counted)
+    for counts in summed.counts:
+        margin.add_counts(counts.dense(), request.counted)
     options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     closed = frozenset(map(day_of, options.closed or ()))
     margin.seen |= Seen(days=closed, skipped_days=closed)
@@ -141,7 +137,7 @@ async def _sum_tiles(node: QueryNode, request: SumBy, holding: Holding) -> Summe
         counts = await scanner.count(tiles, modes, most)
     if counts is None:
         await scanner.read(tiles, margin.add_stored)
-    return Summed(margin, CellSample.union(()), counts)
+    return Summed(margin, CellSample.union(()), [counts] if counts else [])
 
 
 async def _sum_pieces(node: QueryNode, request: SumBy) -> Summed:

@@ -15,9 +15,9 @@ from elastic_cp.tensor.stored.batches import ALL_HASHES, Coded, coded, prefixes_
 from elastic_cp.tensor.stored.cell_counter import CellCounter
 from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, Portion, steps
 from elastic_cp.tensor.stored.window import Question, Window
-from elastic_cp.tensor.sums.cells import CellCounts
+from elastic_cp.tensor.sums.cells import FEW_CELLS, CellCounts
 
-FEW_CELLS, CELLS_A_ROW, MOST_CELLS = 1 << 20, 32, 1 << 30
+CELLS_A_ROW, MOST_CELLS = 32, 1 << 30
 """A large table must not have far more cells than rows, since other ways would then be quicker."""
 BYTES_A_CELL = 16
 """Of a node's memory, for its table and for those that it adds up."""

@@ -1,5 +1,6 @@
 """Counts a window's rows by cell, without unpacking them. `native/blocks/counts.c` has the loop."""
 
+import functools
 import math
 from collections.abc import Iterable, Sequence
 
@@ -49,12 +50,16 @@ class CellCounter:
         self._labels = dict(sorted(labels.items(), key=lambda each: -len(each[1])))
         self._shape = tuple(map(len, self._labels.values()))
         self.cells = math.prod(self._shape)
-        self._offsets = {
-            columns[axis]: places[columns[axis]] * math.prod(self._shape[at + 1 :])
-            for at, axis in enumerate(self._labels)
-        }
+        self._places = {columns[axis]: places[columns[axis]] for axis in self._labels}
         self._low_bytes: Array | None = None
         self._carries: list[Array] = []
+
+    @functools.cached_property
+    def _offsets(self) -> dict[int, Array]:
+        """By column and common code. They have 32 bits, so only a table within the bound may ask."""
+        assert self.cells < LEFT_OUT
+        by_axis = enumerate(self._places.items())
+        return {column: own * math.prod(self._shape[at + 1 :]) for at, (column, own) in by_axis}
 
     def add(self, file: int, cuts: Iterable[Cut]) -> None:
         if self._low_bytes is None:

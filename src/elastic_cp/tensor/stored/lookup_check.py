@@ -12,6 +12,7 @@ from elastic_cp.tensor.input import lookups
 from elastic_cp.tensor.input.columns import derived
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
+from elastic_cp.tensor.stored.columns import VOID
 from elastic_cp.tensor.stored.file_reader import Cut
 
 
@@ -35,12 +36,16 @@ class LookupCheck:
         ]
         self.is_needed = bool(self._gaps or self._of_the_long_column)
 
-    def refuse_lacking(self, cut: Cut, codes: Mapping[int, Array], is_wanted: Array) -> None:
-        """`codes` has each row's place in the lists, by column."""
+    def refuse_lacking(
+        self, cut: Cut, codes: Mapping[int, Array], is_wanted: Array, bit_of: Callable[[int | None], int]
+    ) -> None:
+        """`codes` has each row's place in the lists, by column. An empty cell has no label to look up."""
+        voids = cut.numbers(VOID)
         for mode, at, gaps in self._gaps:
-            self._refuse(mode, self._lists[at], gaps, codes[at][is_wanted])
+            self._refuse(mode, self._lists[at], gaps, codes[at][is_wanted & (voids & bit_of(at) == 0)])
         for mode in self._of_the_long_column:
-            heads = np.repeat(np.arange(len(cut.labels)), cut.lengths)[is_wanted]
+            heads = np.repeat(np.arange(len(cut.labels)), cut.lengths)
+            heads = heads[is_wanted & (voids & bit_of(None) == 0)]
             self._refuse(mode, cut.labels, self._are_lacking(mode, cut.labels), heads)
 
     def _are_lacking(self, mode: Mode, labels: Labels) -> Array:

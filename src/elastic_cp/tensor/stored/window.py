@@ -267,7 +267,7 @@ class Window:
             }
             for own in by_column.values():
                 is_wanted &= own != LEFT_OUT
-            self._lookups.refuse_lacking(cut, by_column, is_wanted)
+            self._lookups.refuse_lacking(cut, by_column, is_wanted, self.question.bit_of)
         return is_kept, live
 
     def _marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
@@ -355,12 +355,11 @@ class Window:
         marked, live = self.marks(file, cut)
         is_kept = np.ones(cut.size, np.bool_) if marked is None else marked
         sifting = self._sifting[file]
-        places = dict.fromkeys(sifting, _NO_FIELD) | {
-            own: at for at, own in enumerate(fields) if own is not None and own in cut.packed
-        }
+        places = [(own, at) for at, own in enumerate(fields) if own is not None and own in cut.packed]
+        places += [(own, _NO_FIELD) for own in sifting if own not in fields]
         sources = [
             (*cut.packed[column], address(codes.get(column)), field, column in sifting)
-            for column, field in places.items()
+            for column, field in places
         ]
         call(
             "stored_records",

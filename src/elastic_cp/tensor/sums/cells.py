@@ -5,10 +5,13 @@ Rules:
   hours, or quarters of an hour if a mode needs them, so the sums by day and hour follow from it too.
 - Counts are whole numbers, so the order in which tables are added changes nothing.
 - A table that is mostly empty travels as `SparseCounts`, at about two bytes for each cell that has rows.
+- Tables with different labels are kept apart where their sum would be far larger than they are.
 """
 
 import functools
+import math
 from collections.abc import Iterator, Sequence
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
@@ -31,6 +34,8 @@ from elastic_cp.tensor.sums.tables import joined
 QUARTERS = "%quarter"
 """The dated column's axis. Its labels count quarters of an hour from 1970."""
 CELLS_A_BATCH = 1 << 21
+FEW_CELLS, MOST_ADDED_CELLS = 1 << 20, 1 << 27
+"""A sum of tables may always have the first, and over the second only if a part has nearly as many."""
 BYTES_A_STEP_WORTH = 4
 """Of a dense table. A step has only two, but takes longer to make and to add."""
 _QUARTERS_AN_HOUR = 4
@@ -43,6 +48,12 @@ class SparseCounts(msgspec.Struct, frozen=True, eq=False, tag=True):
     largest: int
     unsent: Unsent
 
+    def compact(self) -> "SparseCounts":
+        return self
+
+    def dense(self) -> "CellCounts":
+        return total([self])
+
 
 class CellCounts(msgspec.Struct, frozen=True, eq=False, tag=True):
     labels: dict[str, Labels]
@@ -54,7 +65,10 @@ class CellCounts(msgspec.Struct, frozen=True, eq=False, tag=True):
     def largest(self) -> int:
         return int(self.counts.max(initial=0))
 
-    def compact(self) -> "CellCounts | SparseCounts":
+    def dense(self) -> "CellCounts":
+        return self
+
+    def compact(self) -> "Cells":
         """The form in which it is quickest to send."""
         counts, made = self.counts, np.zeros(1, np.int64)
         steps = np.empty((counts.nbytes // BYTES_A_STEP_WORTH, 2), np.uint8)
@@ -86,10 +100,10 @@ class CellCounts(msgspec.Struct, frozen=True, eq=False, tag=True):
         for first in range(0, len(flat), CELLS_A_BATCH):
             if not len(cells := first + np.flatnonzero(flat[first : first + CELLS_A_BATCH] > 0)):
                 continue
-            codes, rest = dict[str, Array](), cells.astype(np.uint32)
+            codes, rest = dict[str, Array](), cells.astype(np.uint32 if len(flat) < 1 << 32 else np.int64)
             for axis, size in zip(reversed(axes), reversed(self.counts.shape), strict=True):
                 outer = rest // size  # NumPy's % is several times slower.
-                codes[axis], rest = (rest - size * outer).view(np.int32), outer
+                codes[axis], rest = (rest - size * outer).astype(np.int32), outer
             labels = [
                 _taken(own, codes[axis_of(mode)]) for own, mode in zip(by_code, schema.modes, strict=True)
             ]
@@ -106,6 +120,9 @@ class CellCounts(msgspec.Struct, frozen=True, eq=False, tag=True):
         return hours_of_quarters(self.labels[QUARTERS].values, rows, rows.astype(np.float64))
 
 
+Cells: TypeAlias = CellCounts | SparseCounts
+
+
 def axis_of(mode: Mode) -> str:
     return QUARTERS if mode.time_part else mode.source.lower()
 
@@ -116,11 +133,27 @@ def first_quarters(quarters: Array, modes: Sequence[Mode]) -> Array:
     return np.asarray(quarters // step * step)
 
 
-def total(parts: Sequence[CellCounts | SparseCounts]) -> CellCounts:
-    """Of one table or more, with the same axes."""
-    if len(parts) == 1 and isinstance(parts[0], CellCounts):
-        return parts[0]
-    labels = {axis: joined(axis, [part.labels[axis] for part in parts]) for axis in parts[0].labels}
+def totals(parts: Sequence[Cells]) -> Iterator[Cells]:
+    """Tables with the rows of these, which have the same axes. That is one, unless it would be too large."""
+    if len(parts) < 2:
+        yield from parts
+        return
+    sizes = [math.prod(map(len, own.labels.values())) for own in parts]
+    most = max(FEW_CELLS, 1.25 * max(sizes), min(2 * sum(sizes), MOST_ADDED_CELLS))
+    if math.prod(map(len, (labels := _labels_of_all(parts)).values())) <= most:
+        yield total(parts, labels)
+    else:
+        yield from totals(parts[: len(parts) // 2])
+        yield from totals(parts[len(parts) // 2 :])
+
+
+def _labels_of_all(parts: Sequence[Cells]) -> dict[str, Labels]:
+    return {axis: joined(axis, [part.labels[axis] for part in parts]) for axis in parts[0].labels}
+
+
+def total(parts: Sequence[Cells], labels: dict[str, Labels] | None = None) -> CellCounts:
+    """One table of any size, with the `labels` of all."""
+    labels = labels or _labels_of_all(parts)
     counts = np.zeros(tuple(map(len, labels.values())), np.min_scalar_type(sum(own.largest for own in parts)))
     strides = {axis: own // counts.itemsize for axis, own in zip(labels, counts.strides, strict=True)}
     for part in parts:

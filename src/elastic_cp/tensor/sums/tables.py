@@ -46,6 +46,12 @@ class Table(msgspec.Struct, frozen=True, eq=False):
         unknown = None if self.unknown is None else np.asarray(self.unknown.any(others)).transpose(order)
         return Table(axes, values.transpose(order), unknown)
 
+    def are_used(self, axis: str) -> Array:
+        """Whether each label of the axis has a cell that is not zero."""
+        at, shape = self.axes.index(axis), self.values.shape
+        cells = self.values.reshape(math.prod(shape[:at]), math.prod(shape[at:])).any(axis=0)
+        return np.asarray(cells.reshape(shape[at], math.prod(shape[at + 1 :])).any(axis=1))
+
     def taken(self, axis: str, rows: Array) -> "Table":
         if axis not in self.axes:
             return self
@@ -148,15 +154,10 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
         """Without the labels whose cells are all zero."""
         sums = self
         for axis in self.labels:
-            table = min((own for own in sums.tables if axis in own.axes), key=lambda own: own.values.size)
-            at = table.axes.index(axis)
-            cells = table.values.reshape(
-                math.prod(table.values.shape[:at]), math.prod(table.values.shape[at:])
-            )
-            is_used = cells.any(axis=0).reshape(
-                table.values.shape[at], math.prod(table.values.shape[at + 1 :])
-            )
-            sums = sums.taken(axis, np.flatnonzero(is_used.any(axis=1)))
+            tables = sorted((own for own in sums.tables if axis in own.axes), key=lambda own: own.values.size)
+            # Signed values may cancel in one table and not in another.
+            asked = tables[:1] if _are_counts(tables[0].values) else tables
+            sums = sums.taken(axis, np.flatnonzero(np.any([own.are_used(axis) for own in asked], axis=0)))
         return sums
 
     def narrowed(self) -> "Sums":
@@ -189,7 +190,7 @@ def planned(sizes: Mapping[str, int], blocks: int = 1, has_outages: bool = True)
         limits += [((*time, mode), share * MOST_HOURLY_CELLS), ((*hour, mode), MOST_HOURLY_CELLS)]
         limits += [((*day, mode), MOST_CELLS), ((mode,), MOST_CELLS)]
     limits += [(time, MOST_CELLS), ((), 1)]
-    return _widest(axes for axes, most in limits if math.prod(sizes[axis] for axis in axes) <= most)
+    return _widest(axes for axes, most in limits if math.prod(sizes[axis] or 1 for axis in axes) <= most)
 
 
 def _widest(tables: Iterable[Axes]) -> list[Axes]:

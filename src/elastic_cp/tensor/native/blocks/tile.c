@@ -175,7 +175,7 @@ static Status order_labels(Lanes *lanes, MadeTile *tile, uint32_t *next) {
     uint32_t *ranks;
     SCRATCH(hashed, &lanes->buffers[HASHED], 1 + labels.count);
     SCRATCH(ranks, &lanes->buffers[RANKS], 2 * labels.count);
-    SCRATCH(ordered.values, &lanes->buffers[ORDERED], labels.count + 1 + labels.values[labels.count] / 8);
+    SCRATCH(ordered.values, &lanes->buffers[ORDERED], labels.count + 1 + (labels.text ? (labels.values[labels.count] + 7) / 8 : 0));
     ordered.values[0] = 0, ordered.text = labels.text ? (uint8_t *)(ordered.values + labels.count + 1) : NULL;
     for (int64_t i = 0; i < labels.count; i++) hashed[1 + i] = hashed_at(&labels, i);
     TRY(merge_hashed(hashed, labels.count, &lanes->buffers[MERGING], ranks, &ordered));
