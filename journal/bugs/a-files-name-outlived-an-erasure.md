@@ -1,6 +1,6 @@
 # A file's name outlived its rider's erasure
 
-Status: fixed in the ledger and the logs. A dataset's own list of files keeps such a name.
+Status: fixed. A dataset's own list of files was [mended later](../erased-names-keep-their-places.md).
 Cases: none
 
 **Found by** reading, as the limit of [the fix for `card=123`](a-folders-name-outlived-an-erasure.md).
@@ -25,6 +25,6 @@ Cases: none
 
 **What it costs.** A job with such a path sends one small file, and its coordinator saves another, each with one more write of the ledger. Like a job with a filter, it stalls if all copies of that file are lost.
 
-**Limits.** A dataset's notes, on the nodes' disks, keep each added path until the dataset is deleted, and a result keeps those of its input. An erasure rewrites only `card=123` there, since all rows of that folder are the rider's. `7.csv` may hold anyone's rows, and its name decides between their corrections. An upload of an earlier release keeps its stored name.
+**Limits.** An upload of an earlier release keeps its stored name.
 
 **Tests.** `tests/cli/test_folders_of_riders.py` and `tests/cluster/test_bare_paths.py`. With `--hidden-paths` the simulator hides every path, and judges each write of the ledger. 80 such seeds of fits and 60 of datasets passed.

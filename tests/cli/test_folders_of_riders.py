@@ -60,6 +60,23 @@ def test_a_folders_label_is_nowhere_after_its_erasure(tmp_path):
             cluster.down()
 
 
+def test_a_name_with_an_erased_label_is_nowhere_on_the_nodes(tmp_path):
+    names = f"{CARDS[0]}.csv", f"{CARDS[1]}/taps.csv", f"refund_{CARDS[2]}_2025.csv", f"late-{CARDS[0]}.csv"
+    paths = [tmp_path / "taps" / own for own in names]
+    for number, path in enumerate(paths):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        times = [f"2025-03-{3 + number:02} 08:{at:02}:07" for at in range(12)]
+        save(path, {"card": CARDS, "station": [f"S{at % 3}" for at in range(12)], "time": times})
+    with Cluster.up(tmp_path / "cluster", 2) as cluster:
+        try:
+            (dataset := cluster.dataset("taps")).add(paths[:3], modes=MODES, no_key=True)
+            dataset.erase({"card": CARDS[:3]})
+            assert [dataset.add(paths).files_added for _ in range(2)] == [1, 0]
+            eventually(lambda: not places_of([own.encode() for own in CARDS[:3]], tmp_path / "cluster"))
+        finally:
+            cluster.down()
+
+
 @pytest.mark.parametrize("upload", [False, True])
 def test_no_name_of_a_file_or_a_plain_folder_reaches_the_ledger_or_a_log(tmp_path, upload):
     paths = [tmp_path / "taps" / own for own in (f"{CARDS[0]}.csv", f"{CARDS[1]}/taps.csv", "Doe, Jane.csv")]

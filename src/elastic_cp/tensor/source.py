@@ -414,6 +414,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """The cells of a file of one line, which has no modes. Only other files can tell if it is a header."""
     others: tuple[str, ...] = ()
     """The columns that all files have and that are not fitted, in lower case. Stored indices are left out."""
+    from_folders: tuple[str, ...] = ()
+    """Of one file: those of `read_columns` that it lacks, and takes from its folders' names."""
     unstored: tuple[str, ...] = ()
     """Of a dataset: the `others` of any of its adds."""
     headers: tuple[int, ...] = ()
@@ -442,6 +444,12 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
         others = () if only else [mode for mode in self.modes if mode not in modes]
         dated_by = self.dated_mode.name if self.dated_mode else self.dated_by
         return msgspec.structs.replace(self, modes=(*modes, *others), dated_by=dated_by)
+
+    @property
+    def read_columns(self) -> set[str]:
+        """In lower case."""
+        modes = filter(None, (*self.modes, *self.key, *self.filters, self.order))
+        return {name.lower() for mode in modes for name in (*mode.read_from, self.value) if name}
 
     def mode_called(self, name: str) -> Mode | None:
         """By its own name, or else by its column's, in any case."""

@@ -35,6 +35,7 @@ class Intent:
     """The stored ones, with the change's erasures, and with its files where an add has found them."""
     inputs: Inputs | None = None
     """The files to read, if there are any."""
+    has_moved_files: bool = False
 
     @property
     def kept(self) -> DatasetRecord:
@@ -59,23 +60,15 @@ class Intent:
     async def needs_a_version(self) -> bool:
         """False for a change that is repeated."""
         change, claimed = self.change, self.claimed
-        if self.inputs or self.kept is not claimed or (change.clears and claimed.has_tombstoned_rows):
+        if self.inputs or self.has_moved_files or self.kept is not claimed:
+            return True
+        if change.clears and claimed.has_tombstoned_rows:
             return True
         if change.before and (claimed.before is None or change.before > claimed.before):
             return True
         if change.erases and self.notes.erased != self.stored_notes.erased:
             return True
-        if claimed.schema and (await self.options_after(claimed.schema)).adds_facts:
-            return True
-        return await self.view.cluster.host.threads.compute(self._have_files_changed)
-
-    def _have_files_changed(self) -> bool:
-        """Only with a key do their paths matter. A trimmed file could not be recognized once it has moved."""
-        has_key = bool(self.view.spec.options.key)
-        return any(
-            old.digest != new.digest if (old.path, old.place) == (new.path, new.place) else has_key
-            for old, new in zip(self.stored_notes.added, self.notes.added, strict=True)
-        )
+        return bool(claimed.schema and (await self.options_after(claimed.schema)).adds_facts)
 
 
 async def of(view: View, change: Change, claimed: DatasetRecord, listing: add_steps.Listing) -> Intent:
@@ -113,7 +106,9 @@ async def _plan_add(own: Intent, listing: add_steps.Listing) -> None:
     await complete_options(view, options)
     await late_options.refuse(view, own.dataset)
     own.dataset = file_order.as_told(own.dataset, own.notes, own.change, options)
-    own.inputs, own.notes = await add_steps.planned(view, own.dataset, own.notes, listing)
+    own.inputs, own.notes, own.has_moved_files = await add_steps.planned(
+        view, own.dataset, own.notes, listing
+    )
 
 
 async def _plan_erasure(own: Intent) -> None:

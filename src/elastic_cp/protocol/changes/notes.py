@@ -1,19 +1,19 @@
 """What a dataset remembers beside its rows. It holds no label but those in its files' paths."""
 
+from collections.abc import Iterable
+
 import msgspec
 from msgspec.structs import force_setattr, replace
 
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.changes.add import erased_folders
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges
-from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.source import InputFile
-from elastic_cp.tensor.stored import erasures
+from elastic_cp.tensor.stored import erased_names, erasures
 
 
 class Added(msgspec.Struct, frozen=True, array_like=True):
@@ -35,7 +35,7 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     weeks: tuple[int, ...] | None = ()
     """Those in which its rows were stored. None if any may have."""
     plain_digest: str | None = None
-    """That of its plain bytes, if it has been compressed since its add, or came so and has a key."""
+    """That of its plain bytes, if it has been compressed since its add, or came so."""
     origin: str | None = None
     """Its first place if that was another, or that of the file whose rows it only repeats."""
     dropped: tuple[int, int] = (0, 0)
@@ -95,6 +95,8 @@ class Notes(msgspec.Struct, frozen=True):
     """The earliest of any row that was added."""
     has_corrections: bool = False
     """Some row has lost to a different one."""
+    has_stand_ins: bool = False
+    """Its paths are as `erased_names.py` has them. Format 5 sorted folders by their digests."""
     former: tuple[_FormerAdded, ...] = msgspec.field(default=(), name="added")
 
     def __post_init__(self) -> None:
@@ -102,6 +104,32 @@ class Notes(msgspec.Struct, frozen=True):
         if self.former:
             force_setattr(self, "added", tuple(own.migrated() for own in self.former))
             force_setattr(self, "former", ())
+
+    def paths(self) -> list[str]:
+        return [path for own in self.added for path in (own.place, own.path, own.origin) if path]
+
+    def renamed(self, change: erased_names.Change) -> "Notes":
+        """The files keep their order. A folder that format 5 has renamed follows those added before it."""
+        new = erased_names.renamed(sorted(self.paths()) if self.has_stand_ins else self.paths(), change)
+
+        def now(own: Added) -> Added:
+            cells = tuple(
+                (name, change(f"{name}={cell}").partition("=")[2]) for name, cell in own.file.partitions
+            )
+            file = replace(own.file, path=new[own.path], partitions=cells)
+            return replace(own, file=file, place=new[own.place], origin=own.origin and new[own.origin])
+
+        return replace(self, added=tuple(map(now, self.added)), has_stand_ins=True)
+
+    def revealed(self, listed: Iterable[str], salt: bytes) -> "Notes":
+        """With the erased words that the `listed` paths have."""
+        if not (self.erased and any(map(erased_names.DIGEST.search, self.paths()))):
+            return self
+        return self.renamed(erased_names.revealer(erased_names.names_in(listed), salt))
+
+    def names(self) -> set[str]:
+        cells = (f"{name}={cell}" for own in self.added for name, cell in own.file.partitions)
+        return erased_names.names_in(self.paths()).union(cells)
 
     def erases_outside_key(self, dataset: DatasetRecord) -> bool:
         """Whether an erasure can take one version of a row, and leave another."""
@@ -125,8 +153,8 @@ async def load(view: View, dataset: DatasetRecord, *, needs_files: bool) -> Note
 
 async def saved_in(view: View, dataset: DatasetRecord, notes: Notes, loaded: Notes) -> DatasetRecord:
     """The record with these notes. Dropping whole weeks writes nothing, and so works on full disks."""
-    if notes.erased:
-        notes = await view.cluster.host.threads.compute(lambda: _without_erased_folders(notes, dataset.salt))
+    if notes.erased and (notes != loaded or dataset.addendum):
+        notes = await view.cluster.host.threads.compute(lambda: _hidden(dataset, notes, loaded))
     if dataset.notes and notes == loaded:
         return dataset
     saved = await save(view, notes, f"{dataset.claim_folder}/notes")
@@ -135,17 +163,11 @@ async def saved_in(view: View, dataset: DatasetRecord, notes: Notes, loaded: Not
     return replace(dataset, notes=saved, addendum=None)
 
 
-def _without_erased_folders(notes: Notes, salt: bytes) -> Notes:
-    change = erased_folders.digester(notes.erased, salt)
-
-    def renamed(own: Added) -> Added:
-        place, origin = (
-            path_labels.changed(own.place, change),
-            own.origin and path_labels.changed(own.origin, change),
-        )
-        return replace(own, file=path_labels.changed_file(own.file, change), place=place, origin=origin)
-
-    return replace(notes, added=tuple(map(renamed, notes.added)))
+def _hidden(dataset: DatasetRecord, notes: Notes, loaded: Notes) -> Notes:
+    are_clean = loaded.has_stand_ins and loaded.erased == notes.erased and not dataset.addendum
+    names = notes.names() - (loaded.names() if are_clean else set())
+    notes = notes if notes.has_stand_ins else notes.renamed(str)
+    return notes.renamed(erased_names.hider(names, notes.erased, dataset.salt))
 
 
 def _are_at_hand(view: View, dataset: DatasetRecord) -> bool:

@@ -146,8 +146,7 @@ def is_worth_asking_ahead(file: InputFile) -> bool:
 
 def ask_ahead(file: InputFile, piece: int, schema: Schema, options: InputOptions) -> None:
     """Has the disk begin on a piece that is read soon."""
-    used = {name.lower() for mode in (*schema.modes, *schema.key, *schema.filters) for name in mode.read_from}
-    used.add((schema.value or "").lower())
+    used = schema.read_columns
     with readable(file.path):
         table = open_table(file.path, options)
         table.ask_ahead(piece, [name for name in table.types if name.lower() in used])
@@ -196,6 +195,7 @@ def _with_others(
     return replace(
         schema,
         others=others,
+        from_folders=tuple(sorted(schema.read_columns.difference(map(str.lower, table.stored.types)))),
         headers=(header_digest(table.stored.untyped),) if table.stored.untyped else (),
         numbering=tuple(numbering),
         is_one_table=table.stored.is_cut_from_memory,

@@ -4,10 +4,6 @@ import re
 from collections.abc import Callable
 from urllib.parse import unquote
 
-from msgspec.structs import replace
-
-from elastic_cp.tensor.source import InputFile
-
 Change = Callable[[str, str], str | None]
 """From a column and its label to what stands for the label, or None to keep it."""
 
@@ -27,16 +23,6 @@ def changed(path: str, change: Change) -> str:
 def changed_text(message: str, change: Change = _star) -> str:
     """Where a path's end is in doubt, it loses too much and not too little."""
     return _changed(_IN_TEXT, message, change)
-
-
-def changed_file(file: InputFile, change: Change) -> InputFile:
-    if (path := changed(file.path, change)) == file.path:
-        return file
-    own = (
-        (name, label if _is_date(name, label) else change(name, label) or label)
-        for name, label in file.partitions
-    )
-    return replace(file, path=path, partitions=tuple(own))
 
 
 def _is_date(column: str, label: str) -> bool:

@@ -1,6 +1,7 @@
 """An add's own steps: writing its plan, and choosing the ranges that its rows go to."""
 
 from collections.abc import Awaitable, Sequence
+from functools import partial
 from typing import TypeAlias
 
 import numpy as np
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes.add import erased_folders, files_read_again, identity, row_identity
+from elastic_cp.protocol.changes.add import files_read_again, identity, row_identity
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.changes.verdicts import spellings
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
@@ -49,8 +50,8 @@ async def listed(view: View) -> Inputs | Listed:
 
 async def planned(
     view: View, dataset: DatasetRecord, notes: Notes, found: Listing
-) -> tuple[Inputs | None, Notes]:
-    """The add's plan as the ledger has it, or None if no file is to be read; and the notes by that plan."""
+) -> tuple[Inputs | None, Notes, bool]:
+    """The add's plan, or None if no file is to be read; the notes by it; and whether they need saving."""
     inputs: Inputs | None
     if isinstance(plan := await found, Inputs):
         inputs, recognized = plan, Recognized()
@@ -64,13 +65,21 @@ async def planned(
                 f"dataset {dataset.name} was deleted or changed under this add; add the files again"
             )
         if inputs.recognized is None:  # In format 3 the plan did not say which files are read again.
-            known, paths = enumerate(notes.added), {own.file.path for own in inputs.sources}
+            known, read = enumerate(notes.added), {own.file.path for own in inputs.sources}
             inputs = replace(
-                inputs, recognized=Recognized(again={own.path: at for at, own in known if own.path in paths})
+                inputs, recognized=Recognized(again={own.path: at for at, own in known if own.path in read})
             )
         recognized = inputs.recognized or recognized
-    added = await view.cluster.host.threads.compute(lambda: identity.relocated(notes.added, recognized))
-    return inputs, replace(notes, added=added)
+    paths = [own.file.path for own in (inputs.sources if inputs else ())]
+    paths += [*recognized.paths.values(), *(path for pair in recognized.moves for path in pair)]
+
+    def as_found() -> tuple[Notes, bool]:
+        stored = notes.revealed(paths, dataset.salt)
+        added = identity.relocated(stored.added, recognized)
+        is_news = identity.is_news(stored.added, added, has_key=bool(view.spec.options.key))
+        return replace(stored, added=added), is_news
+
+    return inputs, *await view.cluster.host.threads.compute(as_found)
 
 
 async def _write_plan(
@@ -80,17 +89,19 @@ async def _write_plan(
     read, options = existing(dataset.name, dataset)[1] if dataset.exists else None, view.spec.options
     # The listing knows no options, so it takes a lone line for a header.
     empty = {own.file.path for own in sources if not (own.file.rows or (options.columns and own.file.size))}
+    moves = (path for pair in (view.spec.change.moved if view.spec.change else ()) for path in pair)
+    hidden, paths = notes.added, [*(own.file.path for own in sources), *moves]
+    notes = await view.going_through(sources, partial(notes.revealed, paths, dataset.salt))
     emptied = await identity.trimmed_to_nothing(
         view, dataset, notes, [s for s in sources if s.file.path in empty]
     )
-
-    def with_rows() -> list[Source]:
-        stored = {own.path for own in notes.added}
-        left_out = empty | erased_folders.known(sources, stored, notes.erased, dataset.salt)
-        return [own for own in sources if own.file.path not in left_out]
-
-    candidates = await view.going_through(sources, with_rows)
+    candidates = [own for own in sources if own.file.path not in empty]
     wanted, recognized = await _to_read(view, dataset, notes, candidates, emptied)
+    if notes.added is not hidden:  # A later epoch has no listing, and gets the erased words from the plan.
+        now = enumerate(zip(hidden, identity.relocated(notes.added, recognized), strict=True))
+        listed = set(paths)
+        revealed = {at: new.path for at, (old, new) in now if old.path != new.path and new.path in listed}
+        recognized = replace(recognized, paths=revealed | recognized.paths)
     looked_at = empty | {source.file.path for source in wanted}
     found = await listing.described(
         view,

@@ -62,15 +62,14 @@ async def with_their_rows(
     changed: Mapping[int, Source],
     named: Mapping[int, Source],
 ) -> set[int]:
-    """Those of the files, by number, up to the first that has other rows. The add has all the `named`."""
+    """Those of the files, by number. The add has all the `named`."""
     sources = list(changed.values())
     comparison = await _comparison(view, dataset, notes, sources)
     read, stored = await both(comparison.of_files(sources), comparison.of_tiles(Summed(list(changed))))
     same = set()
     for (at, source), ours, theirs in zip(changed.items(), read, stored, strict=True):
-        if ours != theirs and not await comparison.by_key(at, source, named):
-            break
-        same.add(at)
+        if ours == theirs or await comparison.by_key(at, source, named):
+            same.add(at)
     return same
 
 
@@ -139,10 +138,13 @@ class _Comparison:
         may_be_absent = np.isin(fates, [Fate.ABSENT, *[Fate.VOID] * has_dropped])
         # Nothing tells an unloaded week's keys. But a file with dropped rows is read again to meet them.
         may_be_absent &= has_dropped or not self._dataset.unloaded
-        later = await self._compute(
-            lambda: file_order.winners(self._added, number, by_column=bool(self._columns.order))
+        by_column = bool(self._columns.order)
+        later = await self._compute(partial(file_order.winners, self._added, number, by_column=by_column))
+        # A row that had left met no rival, so any file that follows may have its key.
+        following = await self._compute(
+            partial(file_order.following, self._added, number, by_column=by_column)
         )
-        others = sorted({*range(len(self._added))} - {*later})
+        others = sorted({*range(len(self._added))} - {*later, *following})
         theirs = await stored_in(later, keys)
         taken = await self._compute(lambda: key_sums.keys_in(theirs))
         if taken is None or (await stored_in(others, keys[may_be_absent])).any():

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.add import file_checks
-from elastic_cp.protocol.changes.add.paths import feed_of, named_by
+from elastic_cp.protocol.changes.add.paths import feed_of, is_late, named_by
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
@@ -39,14 +39,18 @@ def ranks(files: Sequence[Added]) -> Array:
     return found
 
 
+def following(files: Sequence[Added], number: int, *, by_column: bool) -> set[int]:
+    """The other files whose rows could supersede this one's."""
+    own = ranks(files)
+    return set(np.flatnonzero(by_column | (own > own[number]) | (own == TABLE_RANK)).tolist()) - {number}
+
+
 def winners(files: Sequence[Added], number: int, *, by_column: bool) -> list[int]:
     """The other files that may have the keys which this one has lost."""
     found, due = {number}, [number]
     while due:
         if (rivals := files[due.pop()].lost_to) is None:
-            own = ranks(files)
-            later = np.flatnonzero(by_column | (own > own[number]) | (own == TABLE_RANK))
-            return sorted(found.union(later.tolist()) - {number})
+            return sorted(found.union(following(files, number, by_column=by_column)) - {number})
         due += (new := set(rivals) - found)
         found |= new
     return sorted(found - {number})
@@ -151,7 +155,7 @@ async def refuse_doubts(
 ) -> None:
     """The first so many `files` were `stored` before the add."""
     if (options := view.spec.options).order is None:
-        gone = await _gone_winners(view, inputs, files, stored, outcome)
+        gone = await _gone_rivals(view, inputs, files, stored, outcome)
         await view.cluster.host.threads.compute(lambda: _refuse_other_names(files, stored, outcome, gone))
     if outcome.doubted and not options.allow_overlap:
         raise _question_of_days(files, outcome, dataset.unhashed_before)
@@ -161,27 +165,30 @@ async def refuse_doubts(
         )
 
 
-async def _gone_winners(
+async def _gone_rivals(
     view: View, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
 ) -> set[tuple[int, int]]:
-    """New files that have lost to a stored one that is gone from a folder which the add does not name."""
-    sources, listed = {own.file.path: own for own in inputs.sources}, view.spec.inputs
+    """Losers and winners, of which one is stored and gone from a folder that the add does not name.
 
-    def elsewhere() -> list[tuple[int, int]]:
-        pairs = (
-            (new, old) for new, old, _ in outcome.corrected if old < stored <= new and not files[old].is_table
-        )
-        apart = (
-            (new, old) for new, old in pairs if feed_of(files[new].path)[0] != feed_of(files[old].path)[0]
-        )
-        is_named = named_by(listed)
-        return [(new, old) for new, old in apart if not is_named(files[old].path)]
+    A new file that wins by its own name as well would also win if that folder had moved.
+    """
+    sources, is_named = {own.file.path: own for own in inputs.sources}, named_by(view.spec.inputs)
 
-    pairs = await view.cluster.host.threads.compute(elsewhere)
-    found = await file_checks.find(
-        view, ((sources[files[new].path], [files[old].path]) for new, old in pairs)
+    def is_elsewhere(loser: int, winner: int) -> bool:
+        old, new = (files[at] for at in sorted((loser, winner)))
+        if not min(loser, winner) < stored <= max(loser, winner) or old.is_table or is_named(old.path):
+            return False
+        if winner < stored:
+            return feed_of(new.path)[0] != feed_of(old.path)[0]
+        return not new.is_table and is_late(new.path, old.place)
+
+    pairs = await view.cluster.host.threads.compute(
+        lambda: [(loser, winner) for loser, winner, _ in outcome.corrected if is_elsewhere(loser, winner)]
     )
-    return {(new, old) for new, old in pairs if files[old].path not in found}
+    found = await file_checks.find(
+        view, ((sources[files[max(own)].path], [files[min(own)].path]) for own in pairs)
+    )
+    return {own for own in pairs if files[min(own)].path not in found}
 
 
 def _refuse_other_names(

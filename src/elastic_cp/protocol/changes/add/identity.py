@@ -1,15 +1,16 @@
 """Which of an add's files a dataset has already.
 
 Rules:
-- A file is its plain bytes. Known bytes are skipped wherever they lie, and keep their place in the order.
-- Other bytes at a stored file's path are refused, unless that file is found elsewhere, or they have just its
-  stored rows after an erasure.
+- A file is its plain bytes, and the cells that the dataset reads from its folders' names. A known one is
+  skipped wherever it lies, and keeps its place in the order.
+- Other bytes at a stored file's path are that file if they have just its stored rows after an erasure. They
+  are a new one if that file is found elsewhere, or with `--order added`. Otherwise they are refused.
 - A second copy beside the first is a file of its own only on the user's word, and where that would matter.
 - A table from memory is one input. It is in only if all its parts are.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.listing.inputs import describe
 from elastic_cp.tensor.input.columns.agreement import without_format
 from elastic_cp.tensor.input.files import refuse_twins
 from elastic_cp.tensor.input.formats import table_suffix
@@ -47,6 +49,16 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
     return tuple(own if own.is_table else now(at, own) for at, own in enumerate(added))
 
 
+def is_news(stored: Sequence[Added], found: Sequence[Added], *, has_key: bool) -> bool:
+    """Only with a key do paths matter. A trimmed file could not be recognized once it has moved."""
+    return any(
+        (old.digest, old.plain_digest) != (new.digest, new.plain_digest)
+        if (old.path, old.place) == (new.path, new.place)
+        else has_key
+        for old, new in zip(stored, found, strict=True)
+    )
+
+
 async def of_files(
     view: View, dataset: DatasetRecord, notes: Notes, sources: Sequence[Source]
 ) -> tuple[dict[int, Source], list[Source], Recognized]:
@@ -58,11 +70,21 @@ async def of_files(
     digests = await file_checks.by_able_readers(view, doubtful, file_checks.digests)
     unpacked = await file_checks.by_able_readers(view, packed, file_checks.unpacked_digests)
     copies = await compute(lambda: listing.copies(digests, unpacked))
+    layouts = {
+        tuple(dict(own.source.file.partitions)): own.source for own in copies if own.source.file.partitions
+    }
+    if read := {name for _, own in await describe(view, [*layouts.values()]) for name in own.from_folders}:
+        copies = await compute(lambda: listing.copies(digests, unpacked, read))
     own_files = await _files_of_their_own(view, dataset, listing, copies)
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
-    await _refuse_changed(view, dataset, notes, changed, listing.named)
-    trimmed = [own for own in changed.values() if codec_of(own.file.path)]
-    unpacked |= await file_checks.by_able_readers(view, trimmed, file_checks.unpacked_digests)
+    for at in sorted(changed.keys() - await _only_trimmed(view, dataset, notes, changed, listing.named)):
+        if options.order != BY_ADD:
+            raise InputError(
+                f"{changed[at].file.path} has changed since it was added to dataset {dataset.name}, and "
+                "nothing was added. Leave it out or put it back, and send new or corrected rows in a file "
+                "with another name that sorts after it"
+            )
+        listing.new[changed[at].file.path] = listing.named.pop(at)
     if not options.key:
         await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
     return (
@@ -167,18 +189,6 @@ async def _only_trimmed(
     )
 
 
-async def _refuse_changed(
-    view: View, dataset: DatasetRecord, notes: Notes, changed: dict[int, Source], named: Mapping[int, Source]
-) -> None:
-    same = await _only_trimmed(view, dataset, notes, changed, named)
-    for source in (source for at, source in changed.items() if at not in same):
-        raise InputError(
-            f"{source.file.path} has changed since it was added to dataset {dataset.name}, and nothing "
-            "was added. Leave it out or put it back, and send new or corrected rows in a file with "
-            "another name that sorts after it"
-        )
-
-
 class _Copy(NamedTuple):
     """A listed file with known bytes, which is not at their path."""
 
@@ -221,23 +231,37 @@ class _Listing:
         others = [own for own in self.new.values() if own.file.fingerprint not in marks]
         packed = [own for own in others if codec_of(own.file.path) and own.file.likeness in starts]
         alike = (own for own in self.new.values() if own.file.fingerprint in marks)
-        touched = (own for at, own in self.named.items() if _is_touched(self.added[at].file, own))
+        touched = {at: own for at, own in self.named.items() if _is_touched(self.added[at], own)}
         were_plain = {own.file.likeness for own in self.added if own.plain_digest}
         plain = (own for own in others if not codec_of(own.file.path) and own.file.likeness in were_plain)
-        return [*touched, *alike, *packed, *plain], packed
+        doubtful = [*touched.values(), *alike, *packed, *plain]
+        return doubtful, [*packed, *(own for own in touched.values() if codec_of(own.file.path))]
 
-    def copies(self, digests: Mapping[str, str], unpacked: Mapping[str, str]) -> list[_Copy]:
+    def copies(
+        self, digests: Mapping[str, str], unpacked: Mapping[str, str], read: Container[str] = ()
+    ) -> list[_Copy]:
+        """The dataset takes the `read` columns from folders' names."""
         hashed = ((at, own) for at, own in sorted(self.named.items()) if own.file.path in digests)
-        self._changed = {at: own for at, own in hashed if digests[own.file.path] != self.added[at].digest}
         plain = {own.digest: own.plain_digest for own in self.added if own.plain_digest}
-        by_bytes, found = defaultdict(list), []
+
+        def plain_of(source: Source) -> str:
+            digest = digests.get(source.file.path, "")
+            return unpacked.get(source.file.path) or plain.get(digest, digest)
+
+        for at, source in hashed:
+            if digests[source.file.path] == (digest := self.added[at].digest):
+                plain[digest] = plain_of(source)
+            elif plain_of(source) != plain.get(digest, digest):
+                self._changed[at] = source
+
+        def cells(file: InputFile) -> frozenset[tuple[str, str]]:
+            return frozenset((name.lower(), cell) for name, cell in file.partitions if name.lower() in read)
+
+        known = defaultdict(list)
         for at, own in self._files.items():
-            by_bytes[plain.get(own.digest, own.digest), own.file.partitions].append(at)
-        for source in (*self.new.values(), *self._changed.values()):
-            digest = unpacked.get(source.file.path) or digests.get(source.file.path, "")
-            if numbers := by_bytes.get((plain.get(digest, digest), source.file.partitions)):
-                found.append(_Copy(source, numbers))
-        return found
+            known[plain.get(own.digest, own.digest), cells(own.file)].append(at)
+        listed = (*self.new.values(), *self._changed.values())
+        return [_Copy(own, same) for own in listed if (same := known.get((plain_of(own), cells(own.file))))]
 
     def is_in_place(self, number: int) -> bool:
         return number in self.named and number not in self._changed
@@ -294,13 +318,17 @@ class _Listing:
                 paths[at] = file.path
             if file.fingerprint != stored.file.fingerprint:
                 compressed[at] = file, digests[file.path]
-                if file.path in unpacked or not codec_of(file.path):
-                    plain[at] = unpacked.get(file.path, digests[file.path])
-            elif _is_touched(stored.file, source):
+                if not codec_of(file.path):
+                    plain[at] = digests[file.path]
+            elif _is_touched(stored, source):
                 times[at] = file.mtime_ns
+            if file.path in unpacked:
+                plain[at] = unpacked[file.path]
         return Recognized(moves=self._moves, paths=paths, times=times, compressed=compressed, plain=plain)
 
 
-def _is_touched(stored: InputFile, source: Source) -> bool:
+def _is_touched(stored: Added, source: Source) -> bool:
+    """So is a compressed file whose plain bytes an earlier release has not noted."""
     times = source.file.mtime_ns, *(source.machines or {}).values()
-    return stored.fingerprint != source.file.fingerprint or stored.mtime_ns not in times
+    is_touched = stored.file.fingerprint != source.file.fingerprint or stored.file.mtime_ns not in times
+    return is_touched or bool(codec_of(stored.path) and not stored.plain_digest)

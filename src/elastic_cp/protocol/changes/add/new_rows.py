@@ -36,7 +36,7 @@ async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
     grid, vocabularies = (resumed, {}) if resumed else await add_steps.place(view, dataset, inputs)
     view.writer.enter("shuffle")
     sources = shuffle_steps.in_order(inputs)
-    packed = [own for own in sources if codec_of(own.file.path)] if inputs.schema.key else []
+    packed = [own for own in sources if codec_of(own.file.path)]
     shuffle = partial(shuffle_steps.shuffle, view, inputs, grid, range(grid.blocks), vocabularies)
     digests, plain = await both(
         file_checks.digests_beside(view, sources, shuffle), file_checks.unpacked_digests(view, packed)

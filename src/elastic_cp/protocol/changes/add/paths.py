@@ -21,6 +21,14 @@ def feed_of(path: str) -> tuple[str, str]:
     return re.sub(r"=[^/]*|\d+", "0", folder), re.sub(r"\d+", "0", name[: dated.start()]) if dated else ""
 
 
+def is_late(path: str, other: str) -> bool:
+    """Whether it would sort first by its folders' dates and its name, if the other's feed had moved."""
+    (folder, name), (theirs, their_name) = posixpath.split(path), posixpath.split(other)
+    are_apart = feed_of(path)[0] != feed_of(other)[0]
+    dates = [[own[0] for own in _DATE.finditer(each)] for each in (folder, theirs)]
+    return (dates[0], name) < (dates[1], their_name) and (are_apart or bool(_DATE.search(path)))
+
+
 def named_by(inputs: Collection[str]) -> Callable[[str], bool]:
     """Tells whether a path lies in one of these folders or globs."""
     folders, globs = {own.rstrip("/") for own in inputs}, [own for own in inputs if "*" in own]

@@ -1,0 +1,103 @@
+"""A stored file is known by its plain bytes and has a fixed place, whatever its folders are called."""
+
+import gzip
+import shutil
+
+import pyarrow as pa
+import pytest
+
+from elastic_cp import InputError
+from tests.cli.dataset_support import KEY, STORED, changed, day, taps, voided, write
+from tests.cli.test_dataset_order import add, dataset  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def numbered(number, first=0):
+    return [row | {"card": first + at % 20} for at, row in enumerate(taps(number))]
+
+
+@pytest.mark.parametrize("way", ["whole folder", "alone"])
+@pytest.mark.parametrize(
+    ("first", "name"), [(0, "batch={:04}/a.csv"), (700_000, "run={}/a.csv"), (700_000, "{}.csv")]
+)
+def test_an_erasure_moves_no_file_in_the_order(add, dataset, tmp_path, first, name, way):
+    def deliver(number, rows):
+        path = write(tmp_path / name.format(first + number), rows)
+        return add(tmp_path if way == "whole folder" else path, order="name")
+
+    for number in (10, 11, 12):
+        deliver(number, numbered(number, first))
+    dataset.erase({"card": [str(first + 11), str(first + 12)]})
+    assert deliver(13, voided(numbered(12, first)[:10] + numbered(11, first)[:10])) == 20
+    assert deliver(9, voided(numbered(12, first)[20:30])) == 20
+    again = dataset.add(tmp_path)
+    assert (again.files_added, again.version) == (0, dataset.add(tmp_path).version)
+
+
+def test_a_file_in_a_folder_of_an_erased_label_is_still_compared(add, dataset, tmp_path):
+    add(write(tmp_path / "route=700012/a.csv", numbered(0, 700_000)))
+    dataset.erase({"card": ["700012"]})
+    write(tmp_path / "route=700012/a.csv", numbered(0, 700_000) + numbered(1, 700_000))
+    with pytest.raises(InputError, match=r"route=700012/a\.csv has changed"):
+        add(tmp_path)
+
+
+@pytest.mark.parametrize("column", ["loaded", "station"])
+def test_a_folder_that_gives_no_cell_hides_no_copy(dataset, tmp_path, column):
+    first = write(tmp_path / f"{column}=1/a.csv", taps(0))
+    dataset.add(tmp_path, modes=STORED, no_key=True, equal_rows_are_usual=True)
+    shutil.copytree(first.parent, tmp_path / f"{column}=2")
+    assert dataset.add(tmp_path).rows == 200
+
+
+def test_a_folder_that_gives_a_cell_tells_equal_bytes_apart(dataset, tmp_path):
+    first = write(tmp_path / "state=new/line=1/a.csv", taps(0))
+    dataset.add(tmp_path, modes=[*STORED, "line"], no_key=True)
+    shutil.copytree(first.parent, tmp_path / "state=new/line=2")
+    assert dataset.add(tmp_path).rows == 400
+    (tmp_path / "state=new").rename(tmp_path / "state=read")
+    assert dataset.add(tmp_path).files_added == 0
+
+
+def test_a_file_is_known_in_any_compression(dataset, tmp_path):
+    text = (plain := write(tmp_path / "a.csv", taps(0))).read_bytes()
+    (packed := plain.rename(tmp_path / "a.csv.gz")).write_bytes(gzip.compress(text, mtime=1))
+    dataset.add(tmp_path, modes=STORED, no_key=True, equal_rows_are_usual=True)
+    packed.write_bytes(gzip.compress(text, 1, mtime=2))
+    assert dataset.add(tmp_path).rows == 200
+    packed.unlink()
+    with pa.CompressedOutputStream(str(tmp_path / "b.csv.zst"), "zstd") as file:
+        file.write(text)
+    assert dataset.add(tmp_path).rows == 200
+
+
+def test_an_inbox_with_a_fixed_name_needs_no_word(add, dataset, tmp_path):
+    for night in range(3):
+        write(tmp_path / "taps.csv", rows := taps(night) + voided(taps(night - 1)[: 5 * bool(night)]))
+        assert add(tmp_path, order="added") == add(tmp_path) == 5 * night
+    gone = rows[50]["card"]
+    left = dataset.erase({"card": [gone]}).rows
+    write(tmp_path / "taps.csv", [row for row in rows if row["card"] != gone])
+    assert (dataset.add(tmp_path).files_added, dataset.show().rows) == (0, left)
+
+
+def test_a_trimmed_file_is_known_though_its_dropped_row_was_corrected(dataset, tmp_path):
+    dataset.add(write(tmp_path / "0.csv", taps(0) + taps(1)), modes=STORED, key=KEY, drop_before=day(1))
+    first, *rest = taps(2)
+    write(tmp_path / "1.csv", rows := changed([first], time=lambda own: own.replace(year=2000)) + rest)
+    dataset.add(tmp_path)
+    dataset.add(write(tmp_path / "2.csv", [first]))
+    dataset.erase({"card": [gone := next(row["card"] for row in rest if row["card"] != first["card"])]})
+    write(tmp_path / "1.csv", [row for row in rows if row["card"] != gone])
+    assert dataset.add(tmp_path).files_added == 0
+
+
+@pytest.mark.parametrize(("old", "new"), [("in", "out"), ("v1", "v2")])
+def test_a_late_file_of_a_feed_that_has_moved_takes_no_correction_back(add, tmp_path, old, new):
+    add(write(tmp_path / old / f"{day(2)}.csv", taps(2) + voided(taps(0)[:50] + taps(1)[:5])))
+    shutil.rmtree(tmp_path / old)
+    with pytest.raises(InputError, match=r"its folder may have moved.*--moved"):
+        add(late := write(tmp_path / new / f"{day(0)}.csv", taps(0)))
+    assert add(write(tmp_path / new / f"{day(3)}.csv", taps(1)[:5])) == 50
+    assert add(late, moved={tmp_path / old: tmp_path / new}) == 50
