@@ -22,5 +22,9 @@ def begun(job: str) -> None:
     _jobs.get([]).append(job)
 
 
+def so_far() -> list[str]:
+    return _jobs.get([])
+
+
 def undone(job: str) -> None:
     _jobs.get([job]).remove(job)

@@ -13,12 +13,12 @@ def files_of(world, job):
 
 @scenario(machines=3)
 async def test_the_files_of_a_client_that_died_while_it_sent_them_go(world):
-    world.control.delete = lambda job: asyncio.sleep(0)  # A killed client takes nothing back.
+    world.control.discard = lambda job: asyncio.sleep(0)  # A killed client takes nothing back.
     sending = asyncio.create_task(users.submit(world, upload=True))
     await world.when(reply("Put"))
     sending.cancel()
     await asyncio.sleep(10)
-    del world.control.delete
+    del world.control.discard
     (job,) = world.records
     assert world.records[job].uploading and files_of(world, job)
     await users.until(world, lambda: world.records[job].deleted and not files_of(world, job), HOLD_S + 60)

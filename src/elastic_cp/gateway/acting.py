@@ -1,7 +1,6 @@
 """A gateway's connection to its cluster, as one call of one token uses it."""
 
 import hashlib
-import math
 import time
 from collections.abc import Sequence
 from datetime import timedelta
@@ -9,70 +8,63 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from elastic_cp import submissions
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.options import parse_age
+from elastic_cp.errors import InputError
 from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.gateway.privacy import counts_riders
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_ended
 from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.job_ids import new_job_id
-from elastic_cp.protocol.core.records import JobRecord, Spec
+from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tokens import Token
-from elastic_cp.protocol.jobs.edits import Edit, EndUpload
 from elastic_cp.tensor.input.files import whole_content
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 
 def job_id(token: Token, submitted_at: float) -> str:
-    """Any gateway finds the same, so a repeated submission is known, and so is the token that made a job."""
+    """So any gateway can tell which token made a job."""
     mark = hashlib.sha256(f"{token.digest} {submitted_at!r}".encode()).hexdigest()
     return new_job_id(submitted_at, mark)
 
 
 class _ActingControl(Control):
-    def __init__(
-        self, shared: Control, token: Token, ticket: float | None, uploads: str, counts: Headcounts
-    ) -> None:
+    def __init__(self, shared: Control, token: Token, uploads: str, counts: Headcounts) -> None:
         vars(self).update(vars(shared))
         self.counts, self.is_asking = counts, False
         """Whether its jobs answer a question. A fit's own riders are counted at its export."""
         self._token, self._uploads = token, uploads
-        self._tickets = [] if ticket is None else [ticket]
-        """Shared with copies, since only a call's first job gets it."""
         self.content_of = lambda file: whole_content(replace(file, path=uploads + file.path))
         self.notes: dict[str, str] = {}
 
     def draw_id(self) -> tuple[str, float]:
-        at = self._tickets.pop() if self._tickets else time.time()
-        return job_id(self._token, at), at
+        return job_id(self._token, at := time.time()), at
 
     async def submit(self, spec: Spec, uploads: Sequence[InputFile] = (), *more: Any, **named: Any) -> str:
-        while self._tickets:
-            record = await self.registry.job(job_id(self._token, self._tickets[0]))
-            if record is None:
-                break
-            is_this_calls = not record.deleted and record.submitted_at == self._tickets[0]
-            if is_this_calls and not record.uploading:
-                self._tickets.clear()
-                return record.id
-            if is_this_calls:  # Its gateway may only be paused, and must find nothing to go on with.
-                await self.delete(record.id)
-            self._tickets[0] = math.nextafter(self._tickets[0], math.inf)
         if not self._token.sees_labels and (dataset := named_by(spec.inputs)):
             if self.is_asking or not any(map(counts_riders, spec.options.modes or ())):
                 await self.counts.require_many(dataset, spec.options)
             await self.counts.require_broad_filters(dataset, spec.options)
         files = [replace(file, path=file.path.removeprefix(self._uploads)) for file in uploads]
-        return await super().submit(self._as_the_client_named(spec), files, *more, **named)
+        assert self.ticket, "a call that makes a job belongs in wire.TICKETED"
+        try:
+            return await super().submit(self._as_the_client_named(spec), files, *more, **named)
+        except InputError:
+            if not (stub := await self.ledger_registry.close_ticket(self.ticket)).is_spent:
+                raise
+        submissions.begun(stub.job)  # Another attempt has made it.
+        return stub.job
 
-    async def amend(self, job: str, edit: Edit) -> JobRecord:
-        """A gateway that was paused may end an upload which another has made since."""
-        if isinstance(edit, EndUpload):
-            record = await self.job(job)
-            if not record.uploading and record.state != "cancelled":
-                return record
-        return await super().amend(job, edit)
+    async def _create(self, spec: Spec, *, uploading: bool) -> str:
+        """An earlier attempt's upload or question can then never be finished, so its job goes."""
+        assert self.ticket
+        left = await self.ledger_registry.stub(self.ticket) if self.ticket.attempt else None
+        job = await super()._create(spec, uploading=uploading)
+        if left and left.job not in ("", *submissions.so_far()):
+            await self.discard(left.job)
+        return job
 
     def _as_the_client_named(self, spec: Spec) -> Spec:
         """A dataset knows its files by their paths."""
@@ -91,10 +83,10 @@ class ActingCluster(Cluster):
     _control: _ActingControl
 
     def __init__(
-        self, shared: Cluster, token: Token, ticket: float | None, uploads: str, counts: Headcounts
+        self, shared: Cluster, token: Token, ticket: object, uploads: str, counts: Headcounts
     ) -> None:
         vars(self).update(vars(shared), _filter_labels=shared._filter_labels)
-        self._control, self._token = _ActingControl(shared._control, token, ticket, uploads, counts), token
+        self._control, self._token = _ActingControl(shared._control, token, uploads, counts), token
 
     def note_question(self) -> None:
         self._control.is_asking = True

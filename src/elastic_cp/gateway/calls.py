@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import os
 import secrets
@@ -13,7 +14,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -23,7 +24,7 @@ from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.remote import wire
 from elastic_cp.client.remote.wire import Call, Event, Failure
 from elastic_cp.errors import Busy, ElasticError, Forbidden, InputError
-from elastic_cp.gateway import rules
+from elastic_cp.gateway import rules, tickets
 from elastic_cp.gateway.gate import MOST_CALLS, Audit, Gate, SignedOut, Throttled, Unavailable
 from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.gateway.privacy import words_in
@@ -37,7 +38,6 @@ LONGEST_CALL_BYTES = 8 << 20
 """Without its files."""
 MOST_FILES, MOST_UPLOADED_BYTES = 20_000, 16 << 30
 CLIENT_SILENCE_S = 60.0
-TICKET_LIFE_S, CLOCKS_APART_S = 86_400, 600
 _MOST_WAITING_EVENTS = 100
 _NAMED_IN_THE_AUDIT = ("id", "more", "age", "name", "role", "private_labels", "before", "week", "dry_run")
 """Of a change. Other values may be labels."""
@@ -126,15 +126,16 @@ class Calls:
         send: Callable[[bytes], Awaitable[None]],
     ) -> None:
         call = await (body := _Body(request)).call()
-        if name == wire.HELLO:
-            hello = wire.Hello(token.name, token.role, token.sees_labels, time.time())
-            return await send(wire.line_of(Event(reply=wire.Reply("value", hello))))
+        work: Callable[[Session], tickets.Answer] = Session.run
+        if name.partition(".")[0] == wire.HELLO:
+            hello = functools.partial(self.hello, token, name.partition(".")[2], call)
+            name, call, work = wire.HELLO, Call(), lambda _: (wire.Reply("value", hello()), [])
         await self._admit(request, token, name, call)
         with self._room_for(call):
             for file in call.files:
                 await self._receive(body, secret, file, folder)
         events, uploads = asyncio.Queue[Event | None](), os.fsencode(folder / wire.UPLOADS)
-        with self.begun(request, token, name, call, folder, Session.run, events) as running:
+        with self.begun(request, token, name, call, folder, work, events) as running:
             running.add_done_callback(lambda _: events.put_nowait(None))
             event: Event | None = Event()
             while event:
@@ -155,6 +156,13 @@ class Calls:
                     except ElasticError:  # A message would pass for a part of the file.
                         raise ConnectionAbortedError from None
                     await send(chunk)
+
+    def hello(self, token: Token, name: str, call: Call) -> wire.Hello:
+        """It blocks. A call that the token may not make is refused when it comes, and recorded then."""
+        ticket: str | float = time.time()
+        if name in wire.TICKETED and token.has_role(rules.RULES[name].role):
+            ticket = self._cluster._run(tickets.issue(self._cluster._control, token, name, call))
+        return wire.Hello(token.name, token.role, token.sees_labels, ticket)
 
     async def _admit(self, request: web.Request, token: Token, name: str, call: Call) -> None:
         """Before any file is taken."""
@@ -229,8 +237,6 @@ class Calls:
         events: asyncio.Queue[Event | None] | None = None,
     ) -> Iterator[asyncio.Future[T]]:
         """Runs `work` on a thread, which is told to end when the block does."""
-        if call.ticket is not None and not -CLOCKS_APART_S < time.time() - call.ticket < TICKET_LIFE_S:
-            raise InputError("the call's ticket is out of date; try again")
         loop, is_wanted, latest = asyncio.get_running_loop(), True, Event()
 
         def pass_on(event: Event) -> None:
@@ -246,11 +252,21 @@ class Calls:
             if event != latest:  # A client shows the last status again at each heartbeat.
                 pass_on(latest := event)
 
+        session = Session(self._cluster, self._counts, token, name, call, folder, tell)
+
+        def once(cluster: Cluster, name: str, call: Call) -> tickets.Answer:
+            nonlocal session
+            session = Session(cluster, self._counts, token, name, call, folder, tell)
+            return session.run()
+
         def run() -> T:
             _listener.set(pass_on)
             try:
                 with self._audited(_entry(request, token, name, call), rules.admit(token, name).is_audited):
-                    return work(session)
+                    if name not in wire.TICKETED:
+                        return work(session)
+                    cluster = tickets.with_ticket(self._cluster, token, name, call)
+                    return cast(T, tickets.answered(cluster, name, call, functools.partial(once, cluster)))
             except (Unavailable, Forbidden):  # Their texts are the gateway's own.
                 raise
             except ElasticError as error:
@@ -264,7 +280,6 @@ class Calls:
                     raise InputError(f"an argument of {name} is missing, or of the wrong type") from None
                 raise ElasticError(f"the gateway failed with {type(error).__name__}; see its log") from None
 
-        session = Session(self._cluster, self._counts, token, name, call, folder, tell)
         self._work_in[folder] = self._threads.submit(copy_context().run, run)
         running = asyncio.wrap_future(self._work_in[folder])
         try:

@@ -3,7 +3,6 @@
 import base64
 import dataclasses
 import hashlib
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
@@ -16,7 +15,7 @@ from elastic_cp.client.monitor.dashboard import REFRESH_S, Detail, Snapshot, Sna
 from elastic_cp.client.monitor.metrics import exposition, of_resources
 from elastic_cp.client.pages.html_pages import CONTENT_POLICY, render
 from elastic_cp.client.pages.report import report_page
-from elastic_cp.client.remote.wire import Call
+from elastic_cp.client.remote.wire import HELLO, Call
 from elastic_cp.errors import ElasticError, Forbidden, InputError
 from elastic_cp.gateway import privacy, rules
 from elastic_cp.gateway.calls import Calls, status_of
@@ -177,7 +176,10 @@ class Pages:
         names = [each.name for each in await self._value(request, token, "cluster.datasets", Call())]
         datasets = [await self._value(request, token, "dataset.show", Call(name)) for name in names]
         form = form or (_suggested(datasets[0]) if datasets else {})
-        return _plain("Start a fit", token, error, datasets=datasets, form=form, ticket=repr(time.time()))
+        hello = await self._run(
+            request, token, HELLO, Call(), lambda _: self._calls.hello(token, "cluster.submit", Call())
+        )
+        return _plain("Start a fit", token, error, datasets=datasets, form=form, ticket=hello.ticket)
 
     async def _fit(self, request: web.Request, token: Token) -> web.Response:
         form = {name: str(value).strip() for name, value in (await request.post()).items()}
@@ -198,7 +200,7 @@ def _suggested(dataset: DatasetFacts) -> dict[str, str]:
 
 
 def _submission(form: Mapping[str, str]) -> Call:
-    """With the form's ticket, so that a second click starts no second fit."""
+    """With the form's ticket, so that a second click starts no second fit, though other entries do."""
     if "@" in (where := form.get("where", "")):
         raise Forbidden("a filter's labels cannot come from a file here; list them, or use the command")
     given: dict[str, Any] = {name: form[name] for name in ("since", "until", "name") if form.get(name)}
@@ -207,7 +209,6 @@ def _submission(form: Mapping[str, str]) -> Call:
     try:
         given["rank"] = [int(each) for each in form.get("rank", "").split(",")]
         given["time_limit"] = float(form["time_limit"]) if form.get("time_limit") else None
-        ticket = float(form["ticket"]) if form.get("ticket") else None
     except ValueError:
         raise InputError("the rank and the time limit take numbers") from None
-    return Call("", {name: value for name, value in given.items() if value is not None}, ticket)
+    return Call("", {name: value for name, value in given.items() if value is not None}, form.get("ticket"))

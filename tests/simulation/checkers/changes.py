@@ -142,6 +142,17 @@ class ChangeChecker:
         versions = self.versions[since:]
         if job.change and job.id not in self._made and "No space left on device" in job.reason:
             return
+        if (
+            (record := self._world.datasets.records.get(self._name))
+            and job.dataset_life
+            not in (
+                None,
+                str(record.deleted_in),
+            )
+            and job.id not in self._made
+            and "meant has been deleted" in job.reason
+        ):
+            return
         if spec.add and not job.is_added:
             would_be = [
                 self._after(each, job.id) for each in versions if self._feed.bad_file not in spec.add.inputs

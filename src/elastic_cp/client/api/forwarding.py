@@ -175,6 +175,14 @@ def _bound(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> dict[s
 _signature = functools.cache(inspect.signature)
 
 
+def _sendable(call: wire.Call) -> wire.Call:
+    try:
+        wire.line_of(call)
+    except TypeError as error:
+        raise InputError(f"an argument cannot be sent to a gateway: {error}") from None
+    return call
+
+
 def _forward(
     connection: "Connection",
     name: str,
@@ -191,9 +199,11 @@ def _forward(
     overwrite, writes_a_file = given.get("overwrite", False), writes_a_file or name == "job.trace"
     if out is not None and not writes_a_file:
         check_destination(out, overwrite)
-    is_brief = not (timeout or wire.KINDS.keys() & given.keys()) or name.startswith(("job.", "cluster.job"))
-    hello = None if is_brief else connection.hello(patience_s)
     sent = {own: value for own, value in given.items() if own not in _OF_THE_CLIENT}
+    hello = None
+    if name in wire.TICKETED or wire.KINDS.keys() & given.keys():
+        naming = Parcel({own: sent[own] for own in wire.NAMING if own in sent}, False, contextlib.ExitStack())
+        hello = connection.hello(name, _sendable(wire.Call(of, naming.arguments)), patience_s)
     if "began" in sent:  # The gateway has another clock.
         sent["began"] -= time.monotonic()
 
@@ -234,11 +244,7 @@ def _forward(
 
     with contextlib.ExitStack() as stack:
         parcel = Parcel(sent, bool(hello and hello.sees_labels), stack)
-        call = wire.Call(of, parcel.arguments, hello.ticket if hello else None)
-        try:
-            wire.line_of(call)
-        except TypeError as error:
-            raise InputError(f"an argument cannot be sent to a gateway: {error}") from None
+        call = _sendable(wire.Call(of, parcel.arguments, hello.ticket if hello else None))
         answer = connection.call(name, call, parcel.files, patience_s, on_event, on_reply)
     for kind, text in dict.fromkeys(notes):
         warnings.warn(text, getattr(sys.modules["elastic_cp"], kind, UserWarning), stacklevel=3)

@@ -52,8 +52,8 @@ class Connection:
             raise Forbidden(f"set {wire.TOKEN_VARIABLE} to the token that `elastic-cp token add` printed")
         self._tls = _tls() if any(urlsplit(url).scheme == "https" for url in self._urls) else None
 
-    def hello(self, patience_s: float) -> Hello:
-        return self.call(wire.HELLO, Call(), {}, patience_s, lambda _: None, _as_hello)
+    def hello(self, name: str, call: Call, patience_s: float) -> Hello:
+        return self.call(f"{wire.HELLO}.{name}", call, {}, patience_s, lambda _: None, _as_hello)
 
     def call(
         self,
@@ -80,6 +80,7 @@ class Connection:
             except _CutOff as cut:
                 failing_since = failing_since if failures else time.monotonic()
                 failures, self._turn = failures + 1, turn + 1
+                call = replace(call, attempt=call.attempt + 1)
                 if failures % len(self._urls):
                     continue
                 if time.monotonic() - failing_since >= patience_s:

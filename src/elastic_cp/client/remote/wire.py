@@ -19,7 +19,7 @@ T = TypeVar("T")
 
 ROOT = "/v1/"
 HELLO = "hello"
-"""The call that is answered with a `Hello`."""
+"""The call that is answered with a `Hello`. As `hello.NAME` it gives a ticket for the call of that name."""
 TOKEN_VARIABLE = "ELASTIC_CP_TOKEN"
 AUTHORITY_VARIABLE = "ELASTIC_CP_AUTHORITY"
 HEARTBEAT_S = 1.0
@@ -46,6 +46,34 @@ KINDS: dict[str, Kind] = {
 A `file`, or a table in its place, is sent as it is. The kinds after it are read by the client. Every other
 argument is plain JSON, and a gateway refuses one whose annotation admits a path.
 """
+
+Meant = Literal[
+    "dataset",
+    "dataset or none",
+    "run",
+    "ended jobs",
+    "machine",
+    "backup",
+    "token",
+    "new token",
+    "question",
+    "",
+]
+TICKETED: dict[str, Meant] = {
+    **dict.fromkeys(("cluster.submit", "cluster.delete", "job.delete", "cluster.drain"), ""),
+    **dict.fromkeys(("changes", "score", "assign"), "question"),
+    **dict.fromkeys(("job.cancel", "job.restart"), "run"),
+    **dict.fromkeys(("dataset.add", "cluster.refresh"), "dataset or none"),
+    **{f"dataset.{name}": "dataset" for name in ("drop", "unload", "erase", "reopen", "delete")},
+    "cluster.delete_older_than": "ended jobs",
+    "cluster.forget": "machine",
+    "cluster.keep_dataset_files": "backup",
+    "cluster.add_token": "new token",
+    "cluster.revoke_token": "token",
+}
+"""The calls that change something or make a job, each with what its ticket names."""
+NAMING = ("dataset", "name", "age", "mine")
+"""The arguments that say what they change, which their `hello` needs."""
 
 _ERRORS = (Forbidden, LargeDrop, InputError, Stalled, JobFailed, Busy, ElasticError)
 
@@ -79,16 +107,19 @@ class Call(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     of: str = ""
     """The job or the dataset whose method it is."""
     arguments: dict[str, Any] = {}
-    ticket: float | None = None
-    """From a `Hello`. Calls with one ticket submit one job, through whichever gateways they go."""
+    ticket: str | float | None = None
+    """From a `Hello`. Equal calls with one ticket take effect once, through whichever gateways they go."""
     files: list[File] = []
+    attempt: Annotated[int, msgspec.Meta(ge=0, le=2**31)] = 0
+    """Rises with each repeat."""
 
 
 class Hello(msgspec.Struct, frozen=True):
     name: str
     role: str
     sees_labels: bool
-    ticket: float
+    ticket: str | float
+    """A plain `hello` gives only a number that is new, as earlier releases' clients expect."""
 
 
 class Failure(msgspec.Struct, frozen=True):

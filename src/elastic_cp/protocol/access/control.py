@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import copy
 import math
+import secrets
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Never, TypeVar, cast
@@ -47,6 +48,7 @@ from elastic_cp.protocol.core.registry import (
     new_token,
 )
 from elastic_cp.protocol.core.tasks import abandon, both, every, first, first_found, now
+from elastic_cp.protocol.core.tickets import Ticket
 from elastic_cp.protocol.jobs import edits
 from elastic_cp.protocol.jobs import messages as m
 from elastic_cp.protocol.jobs.edits import existing
@@ -79,6 +81,9 @@ UPLOAD_ENTRY_BYTES = 24
 class Control:
     content_of: Callable[[InputFile], bytes] | None = None
     """Reads a file to upload, if it does not lie at its path."""
+    ticket: Ticket | None = None
+    meant: str | None = None
+    """A gateway gives each call a copy with these: its ticket, and the id of what it is to change."""
 
     def __init__(
         self,
@@ -138,27 +143,34 @@ class Control:
             try:
                 watches = self._show_life(job), self._notice_deletion(job)
                 end = await first(self._send_files(job, spec, uploads, warm_start, earlier_sums), *watches)
-                await self.amend(job, end)
-            except Stalled:
-                if end is None:  # It can never run. If the ledger is away, the leader deletes it later.
-                    with contextlib.suppress(Stalled):
-                        await self.delete(job)
-                    submissions.undone(job)
-                raise
-            except (ElasticError, OSError, asyncio.CancelledError):
-                await self.delete(job)  # Also if someone else has, since files may have come since.
+                await self.amend(job, end, self.ticket)
+            except (ElasticError, OSError, asyncio.CancelledError) as error:
+                may_run = end and not isinstance(error, InputError)
+                if may_run and (self.ticket or isinstance(error, Stalled)):  # A repeat may count on it.
+                    raise
+                with contextlib.suppress(Stalled):  # If the ledger is away, the leader deletes it later.
+                    await self.discard(job)  # Also if someone else has, since files may have come since.
                 submissions.undone(job)
                 raise
         return job
 
     async def _create(self, spec: Spec, *, uploading: bool) -> str:
         """Draws ids until one is this job's. Two of 200 in one second meet once in 800 times."""
+        change, life = (spec.add or spec).change, None
+        if change:
+            life = self.meant or await self.dataset_life(change.dataset, may_begin=True)
         while True:
             job, at = self.draw_id()
-            record = JobRecord(id=job, submitted_at=at, spec=spec, uploading=uploading)
+            record = JobRecord(id=job, submitted_at=at, spec=spec, uploading=uploading, dataset_life=life)
             await self._until_the_ledger_answers()
             submissions.begun(job)
-            answer = await self._write(m.Submit(record.with_event(Event(at, "note", "submitted"))))
+            try:
+                answer = await self._write(
+                    m.Submit(record.with_event(Event(at, "note", "submitted")), self.ticket)
+                )
+            except InputError:
+                submissions.undone(job)
+                raise
             if answer.outcome == "accepted":
                 return job
             submissions.undone(job)
@@ -185,15 +197,41 @@ class Control:
         """None until the files have been listed."""
         return await self.registry.inputs(record)
 
+    async def dataset_life(self, name: str, *, may_begin: bool = False) -> str:
+        """Tells it from earlier and later datasets of its name, by the version of the last deletion."""
+        record = await self.registry.dataset(name)
+        return str(record.deleted_in if record else 0) if may_begin or (record and record.exists) else "none"
+
+    async def restarts_of(self, job: str) -> str:
+        return str((await self.job(job)).restarts)
+
+    async def once(self) -> Ticket:
+        """For a write that is tried until it is answered, and must not undo what others do meanwhile."""
+        if self.ticket:
+            return self.ticket
+        page = int(own := secrets.token_hex(6), 16)
+        return Ticket(id=own, page=page, issued=await self.ledger_registry.stub_count(page))
+
+    @property
+    def unspent(self) -> Ticket | None:
+        """The call's ticket, for a write that it must allow, and that leaves it as it is."""
+        return self.ticket and replace(self.ticket, spends=False)
+
     async def cancel(self, job: str) -> JobRecord:
-        return await self.amend(job, edits.Cancel(self.wall_clock()))
+        restarts = int(self.meant or await self.restarts_of(job))
+        return await self.amend(job, edits.Cancel(self.wall_clock(), restarts), self.unspent)
 
     async def restart(self, job: str) -> JobRecord:
-        return await self.amend(job, edits.Restart(self.wall_clock()))
+        restarts = int(self.meant or await self.restarts_of(job))
+        return await self.amend(job, edits.Restart(self.wall_clock(), restarts), self.unspent)
 
-    async def amend(self, job: str, edit: edits.Edit) -> JobRecord:
-        record: JobRecord = await self._write(m.Amend(job, edit, new_token()))
+    async def amend(self, job: str, edit: edits.Edit, ticket: Ticket | None = None) -> JobRecord:
+        record: JobRecord = await self._write(m.Amend(job, edit, new_token(), ticket))
         return record
+
+    async def discard(self, *jobs: str) -> None:
+        """Deletes jobs that the call itself has made, whatever has become of its ticket."""
+        await self._write(m.Delete(jobs))
 
     async def delete(self, job: str, *more: str) -> None:
         """Raises InputError for ids that never named a job, once the others are deleted."""
@@ -207,8 +245,9 @@ class Control:
     async def delete_some(self, jobs: Collection[str], *, only_ended: bool = False) -> list[str]:
         """Returns those that are gone. Each node removes their files once it hears from the leader."""
         listed, deleted = list(jobs), list[str]()
+        ticket = self.unspent if self.ticket and self.ticket.spends else None  # A question clears up anyway.
         for at in range(0, len(listed), JOBS_AT_ONCE):
-            deleted += await self._write(m.Delete(tuple(listed[at : at + JOBS_AT_ONCE]), only_ended))
+            deleted += await self._write(m.Delete(tuple(listed[at : at + JOBS_AT_ONCE]), only_ended, ticket))
         return deleted
 
     async def _write(self, request: m.Submit | m.Amend | m.Delete) -> Any:
@@ -345,7 +384,7 @@ class Control:
                 raise InputError(f"{name} is drained with its machine; undo the drain of {node.machine}")
             return undone
 
-        await self.registry.update_roster(change)
+        await self.registry.update_roster(change, await self.once())
         await self.ask_leader(Nudge())
 
     async def forget(self, name: str) -> None:
@@ -354,15 +393,18 @@ class Control:
         gone = _named(listed.unwiped | listed.members, name)
         if any(member.id in gone for member in await self.alive()):
             raise InputError(f"{name} is running; drain it and stop it first")
+        meant = incarnations(listed, name) if self.meant is None else self.meant
 
         def change(roster: Roster) -> Roster:
+            if incarnations(roster, name) != meant:
+                raise InputError(f"{name} has started again since this was asked, so it is not forgotten")
             members = {node: member for node, member in roster.members.items() if node not in gone}
             names = {each for member in members.values() for each in (member.id, member.machine)}
             drained = tuple(other for other in roster.drained if other in names)
             unwiped = {node: member for node, member in roster.unwiped.items() if node not in gone}
             return replace(roster, members=members, drained=drained, unwiped=unwiped)
 
-        await self.registry.update_roster(change)
+        await self.registry.update_roster(change, await self.once())
         await self.ask_leader(Nudge())
 
     async def _send_files(
@@ -404,6 +446,12 @@ class Control:
 
     async def ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
         return await self.link.ask(self.ledger_registry, request, timeout_s)
+
+
+def incarnations(roster: Roster, name: str) -> str:
+    """Tells a node or a machine from a later one of its name."""
+    members = roster.unwiped | roster.members
+    return " ".join(sorted(members[node].incarnation for node in _named(members, name)))
 
 
 def _named(members: Mapping[str, Member], name: str) -> set[str]:

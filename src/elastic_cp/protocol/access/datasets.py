@@ -11,6 +11,7 @@ from elastic_cp.protocol.core import traces
 from elastic_cp.protocol.core.dataset_states import DatasetState, Pending, state_of
 from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, checked_name
 from elastic_cp.protocol.core.tasks import both, now
+from elastic_cp.protocol.jobs.edits import Cancel
 from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.storage.copy_counts import counted
 from elastic_cp.protocol.storage.inventory import Inventory
@@ -45,13 +46,21 @@ async def dataset_states(control: Control) -> list[DatasetState]:
 
 async def delete_dataset(control: Control, name: str) -> None:
     """Jobs that read it go on. Its files then leave every disk, however late a machine returns."""
-    await dataset_record(control, name)
-    for job in traces.changes_of(name, (await control.registry.readable_jobs())[0].values()):
+    life = control.meant or await control.dataset_life(checked_name(name))
+
+    def meant(record: DatasetRecord | None) -> DatasetRecord:
+        if str((record := _existing(name, record)).deleted_in) != life:
+            raise InputError(f"dataset {name} was made after this was asked, so it is not deleted")
+        return record
+
+    jobs, _ = await control.registry.readable_jobs()
+    meant(await control.registry.dataset(name))  # So none of those jobs is of a later dataset.
+    for job in traces.changes_of(name, jobs.values()):
         if job.change and not job.ended:  # An add would begin a new dataset, which knows no erasure.
             with contextlib.suppress(InputError):
-                await control.cancel(job.id)
+                await control.amend(job.id, Cancel(control.wall_clock(), job.restarts), control.unspent)
     await _until_readers_have_begun(control, name)
-    await control.registry.update_dataset(name, lambda record: _existing(name, record).emptied())
+    await control.registry.update_dataset(name, lambda record: meant(record).emptied(), await control.once())
 
 
 async def _until_readers_have_begun(control: Control, name: str) -> None:

@@ -28,12 +28,18 @@ async def _operator_notes(control: Control) -> list[str]:
     return [*notes, *overview.troubles]
 
 
-async def delete_ended(control: Control, age_s: float, submitter: str | None) -> list[str]:
-    """Returns the ids. A job that is restarted meanwhile is passed over."""
-
+async def ended_jobs(control: Control, age_s: float, submitter: str | None) -> list[str]:
     def is_due(record: JobRecord) -> bool:
         is_old = record.ended and control.wall_clock() - (record.ended_at or record.submitted_at) >= age_s
         return is_old and submitter in (None, record.party.submitter)
 
-    due = [each.record.id for each in await sights.listing(control) if is_due(each.record)]
-    return await control.delete_some(due, only_ended=True)
+    return [each.record.id for each in await sights.listing(control) if is_due(each.record)]
+
+
+async def delete_ended(control: Control, age_s: float, submitter: str | None) -> list[str]:
+    """Returns the ids. A job that is restarted meanwhile is passed over."""
+    due = await ended_jobs(control, age_s, submitter)
+    if control.meant is None:
+        return await control.delete_some(due, only_ended=True)
+    await control.delete_some(sorted({*due} & {*control.meant.split()}), only_ended=True)
+    return await control.ledger_registry.deleted_among(control.meant.split())

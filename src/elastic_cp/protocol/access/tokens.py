@@ -21,7 +21,10 @@ async def add(control: Control, name: str, role: Role, private_labels: bool, pub
         raise InputError(f"--role takes one of {', '.join(ROLES)}, not {role!r}")
     if len(",".join(public)) > _MOST_PUBLIC_LETTERS:
         raise InputError(f"--public takes up to {_MOST_PUBLIC_LETTERS:,} letters")
-    secret = f"ecp_{secrets.token_hex(32)}"
+    if control.meant == "":
+        raise InputError("a new token's secret is made from its ticket, so that must be a gateway's own")
+    ticket = await control.once()
+    secret = "ecp_" + digest_of(f"{control.meant or secrets.token_hex(32)} {ticket.id}")  # A repeat's too.
     token = Token(
         name=name,
         role=role,
@@ -30,11 +33,20 @@ async def add(control: Control, name: str, role: Role, private_labels: bool, pub
         added_at=control.wall_clock(),
         digest=digest_of(secret),
     )
-    await control.ledger_registry.change_tokens(partial(with_token, token))
+    await control.ledger_registry.change_tokens(partial(with_token, token), ticket)
     return secret
 
 
+async def digest_named(control: Control, name: str) -> str:
+    return next((each.digest for each in await control.ledger_registry.tokens() if each.name == name), "")
+
+
 async def revoke(control: Control, name: str) -> None:
-    if not (named := [each for each in await control.ledger_registry.tokens() if each.name == name]):
-        raise InputError(f"there is no token named {name}")
-    await control.ledger_registry.change_tokens(lambda tokens: [each for each in tokens if each not in named])
+    digest = await digest_named(control, name) if control.meant is None else control.meant
+
+    def change(tokens: list[Token]) -> list[Token]:
+        if not any((each.name, each.digest) == (name, digest) for each in tokens):
+            raise InputError(f"there is no token named {name}" + " any more" * bool(digest))
+        return [each for each in tokens if each.digest != digest]
+
+    await control.ledger_registry.change_tokens(change, await control.once())

@@ -5,6 +5,7 @@ from datetime import timedelta
 
 from msgspec.structs import replace
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import later_versions, lists
 from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
@@ -88,6 +89,8 @@ async def claim(view: View, name: str) -> DatasetRecord:
             raise Superseded
         if committed(dataset, view.epoch.job):
             return dataset
+        if view.writer.record.dataset_life not in (None, str(dataset.deleted_in)):
+            raise InputError(f"dataset {name} is unchanged, since the one that was meant has been deleted")
         if holder and holder.job not in may_follow:  # Another job has claimed it since that look.
             raise Recover
         claimed = dataset.claimed(view.epoch)

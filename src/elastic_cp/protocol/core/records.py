@@ -363,8 +363,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """What it did to a dataset, once it has succeeded."""
     is_added: bool = False
     """Of a refresh: its add is confirmed."""
+    dataset_life: str | None = None
+    """Of a change: which dataset of that name it means. See `Control.dataset_life`."""
     run: int = 0
-    """Restarts by the user. Each lists the inputs anew."""
+    """How often it has begun again. Each run lists the inputs anew."""
+    restarts: int = 0
+    """Those of them that a user has asked for."""
     rereads: int = 0
     """How often a load has begun again, since a file may have been written to while it was read."""
     epoch: int = 0

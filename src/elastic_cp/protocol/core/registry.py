@@ -11,6 +11,7 @@ deletion that the ledger holds, and never for the lack of a record. A ledger tha
 import asyncio
 import contextlib
 import functools
+import itertools
 import random
 import secrets
 import zlib
@@ -20,9 +21,9 @@ from typing import Any, Never, TypeAlias, TypeVar, cast
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.errors import ElasticError, InputError, Stalled
+from elastic_cp.errors import ElasticError, Forbidden, InputError, Stalled
 from elastic_cp.model.scalars import as_python
-from elastic_cp.protocol.core import bounds, distance, label_files
+from elastic_cp.protocol.core import bounds, distance, label_files, tickets
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
@@ -31,7 +32,8 @@ from elastic_cp.protocol.core.mirror import HEAD, LISTED, MIRRORED, Mirror
 from elastic_cp.protocol.core.ports import PRESENT, Entry, Ledger, LedgerUnavailable, Refused
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster, Timing
 from elastic_cp.protocol.core.rollback import Rollback
-from elastic_cp.protocol.core.tasks import few_at_a_time, first, now
+from elastic_cp.protocol.core.tasks import every, few_at_a_time, first, now
+from elastic_cp.protocol.core.tickets import Page, Stub, Ticket
 from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.tensor.source import Schema
 
@@ -179,6 +181,7 @@ class _Draft:
         """None removes the key."""
         self._fetch, self._decoded = fetch, decoded
         self._read: dict[str, Entry | None] = {}
+        self._holders: set[str] | None = None
 
     async def read(self, key: str, kind: type[T]) -> T | None:
         if key in self.values:
@@ -193,6 +196,22 @@ class _Draft:
         """If so, the transaction holds for as long as the key exists, whatever is written there."""
         self.expected[key] = PRESENT if await self._fetch(key) else 0
         return bool(self.expected[key])
+
+    async def page(self, ticket: Ticket) -> Page:
+        return await self.read(tickets.key_of(ticket.page), Page) or Page()
+
+    async def put_stub(self, ticket: Ticket, stub: Stub) -> None:
+        self.values[tickets.key_of(ticket.page)] = (await self.page(ticket)).with_stub(ticket, stub)
+
+    async def require(self, ticket: Ticket | None) -> None:
+        """That it may write, and that its token is valid."""
+        if ticket and ticket.holder:
+            if self._holders is None:
+                self._holders = {each.standing for each in await self.read("tokens", list[Token]) or ()}
+            if ticket.holder not in self._holders:
+                raise Forbidden("that token was revoked; an operator can add a new one")
+        if ticket:
+            (await self.page(ticket)).require_open(ticket)
 
 
 class Registry:
@@ -319,29 +338,47 @@ class Registry:
         records.sort(key=lambda record: record.place)
         return {record.id: record for record in records}, unreadable
 
-    async def create_job(self, record: JobRecord) -> JobRecord:
-        return (await self.create_jobs([record]))[0]
+    async def create_job(self, record: JobRecord, ticket: Ticket | None = None) -> JobRecord:
+        if isinstance(found := (await self.create_jobs([record], [ticket]))[0], InputError):
+            raise found
+        return found
 
-    async def create_jobs(self, records: Sequence[JobRecord]) -> list[JobRecord]:
+    async def create_jobs(
+        self, records: Sequence[JobRecord], given: Sequence[Ticket | None] = ()
+    ) -> list[JobRecord | InputError]:
         """JOBS_AT_ONCE at most. An id that is or was in use is not written, and gives the record it has."""
         records = [_without_new_labels(replace(record, is_bare=True)) for record in records]
 
-        async def plan(draft: _Draft) -> list[JobRecord]:
-            created = []
-            for record in records:
-                found = await draft.read(key := f"jobs/{record.id}", JobRecord)
-                if found is None and _is_on(await draft.read(_page_of(record.id), str), record.id):
-                    found = JobRecord.of_deleted(record.id)
-                elif found is None:
-                    draft.values["turn"] = turn = (await draft.read("turn", int) or 0) + 1
-                    draft.values[key] = found = replace(record, turn=turn)
-                created.append(found)
-            return created
+        async def create(draft: _Draft, record: JobRecord, ticket: Ticket | None) -> JobRecord | InputError:
+            if found := await draft.read(key := f"jobs/{record.id}", JobRecord):
+                return found
+            if _is_on(await draft.read(_page_of(record.id), str), record.id):
+                return JobRecord.of_deleted(record.id)
+            if ticket:
+                try:
+                    await draft.require(ticket)
+                except InputError as refusal:
+                    return refusal
+                is_spent = ticket.spends and not record.uploading
+                await draft.put_stub(ticket, Stub(ticket.attempt, record.id, is_spent))
+            draft.values["turn"] = turn = (await draft.read("turn", int) or 0) + 1
+            draft.values[key] = record = replace(record, turn=turn)
+            return record
+
+        async def plan(draft: _Draft) -> list[JobRecord | InputError]:
+            if any(given):  # Side by side, since the mirror lacks them.
+                await every(map(draft.page, filter(None, given)))
+            return [await create(draft, *pair) for pair in itertools.zip_longest(records, given)]
 
         return await self._transact("turn", plan)
 
     async def delete_jobs(
-        self, jobs: Collection[str], *, only_ended: bool = False, strays: Container[str] = ()
+        self,
+        jobs: Collection[str],
+        *,
+        only_ended: bool = False,
+        strays: Container[str] = (),
+        ticket: Ticket | None = None,
     ) -> list[str]:
         """JOBS_AT_ONCE at most. Returns those that are deleted, now or before. `strays` need no record."""
 
@@ -351,6 +388,7 @@ class Registry:
                 record = await draft.read(f"jobs/{job}", JobRecord)
                 page = await draft.read(key := _page_of(job), str) or "\n"
                 if (record.ended or not only_ended) if record else job in strays:
+                    await draft.require(ticket)
                     draft.values |= {f"jobs/{job}": None, f"inputs/{job}/": None}
                     draft.values[key] = page = page if _is_on(page, job) else f"{page}{job}\n"
                     if record and (timing := record.erased().timing):
@@ -362,7 +400,11 @@ class Registry:
         return await self._transact("deleted/", plan)
 
     async def update_job(
-        self, job: str, change: Callable[[JobRecord], JobRecord], token: str | None = None
+        self,
+        job: str,
+        change: Callable[[JobRecord], JobRecord],
+        token: str | None = None,
+        ticket: Ticket | None = None,
     ) -> JobRecord:
         """Applies `change` to the current record once for the token. If it raises, nothing is written."""
 
@@ -378,6 +420,9 @@ class Registry:
                     raise InputError(f"there is no job {job}")
                 change(record := JobRecord.of_deleted(job))
             elif (new := once(record)) is not record:
+                await draft.require(ticket)
+                if ticket and ticket.spends:
+                    await draft.put_stub(ticket, Stub(ticket.attempt, job, True))
                 draft.values[key] = record = new
             return record
 
@@ -454,11 +499,13 @@ class Registry:
             await self.update_dataset(name, change)
 
     async def update_dataset(
-        self, name: str, change: Callable[[DatasetRecord], DatasetRecord]
+        self, name: str, change: Callable[[DatasetRecord], DatasetRecord], ticket: Ticket | None = None
     ) -> DatasetRecord:
         """As `update_job`. A name that was never used has a record without a version."""
         once, unused = _applied_once(change), DatasetRecord.unused(name)
-        return await self._swap(f"datasets/{name}", DatasetRecord, lambda found: once(found or unused))
+        return await self._swap(
+            f"datasets/{name}", DatasetRecord, lambda found: once(found or unused), ticket
+        )
 
     async def migrate(self) -> None:
         """For each new leader. Rewrites the jobs of earlier releases, whose clients are then refused."""
@@ -476,9 +523,9 @@ class Registry:
     async def roster(self) -> Roster:
         return await self._read("roster", Roster) or Roster()
 
-    async def update_roster(self, change: Callable[[Roster], Roster]) -> Roster:
-        """`change` may be applied twice, so it must be idempotent."""
-        return await self._swap("roster", Roster, lambda found: change(found or Roster()))
+    async def update_roster(self, change: Callable[[Roster], Roster], ticket: Ticket | None = None) -> Roster:
+        """Without a ticket `change` may be applied twice, so it must be idempotent."""
+        return await self._swap("roster", Roster, lambda found: change(found or Roster()), ticket)
 
     async def rollback(self) -> Rollback:
         return await self._read("rollback", Rollback) or Rollback()
@@ -490,16 +537,37 @@ class Registry:
     async def files_kept(self) -> FilesKept:
         return await self._read("kept", FilesKept) or FilesKept()
 
-    async def update_files_kept(self, change: Callable[[FilesKept], FilesKept]) -> FilesKept:
-        """`change` may be applied twice, so it must be idempotent."""
-        return await self._swap("kept", FilesKept, lambda found: change(found or FilesKept()))
+    async def update_files_kept(
+        self, change: Callable[[FilesKept], FilesKept], ticket: Ticket | None = None
+    ) -> FilesKept:
+        """As `update_roster`."""
+        return await self._swap("kept", FilesKept, lambda found: change(found or FilesKept()), ticket)
 
     async def tokens(self) -> list[Token]:
         return await self._read("tokens", list[Token]) or []
 
-    async def change_tokens(self, change: Callable[[list[Token]], list[Token]]) -> None:
-        """`change` may be applied twice, so it must be idempotent."""
-        await self._swap("tokens", list[Token], lambda found: change(found or []))
+    async def change_tokens(
+        self, change: Callable[[list[Token]], list[Token]], ticket: Ticket | None = None
+    ) -> None:
+        """As `update_roster`."""
+        await self._swap("tokens", list[Token], lambda found: change(found or []), ticket)
+
+    async def stub_count(self, page: int) -> int:
+        return (await self._read(tickets.key_of(page), Page) or Page()).count
+
+    async def stub(self, ticket: Ticket) -> Stub:
+        return (await self._read(tickets.key_of(ticket.page), Page) or Page()).stub(ticket)
+
+    async def close_ticket(self, ticket: Ticket) -> Stub:
+        """Before a refusal is told. This attempt and earlier ones can then write no more."""
+
+        async def plan(draft: _Draft) -> Stub:
+            stub = (await draft.page(ticket)).stub(ticket)
+            if not stub.is_spent and stub.attempt <= ticket.attempt:
+                await draft.put_stub(ticket, replace(stub, attempt=ticket.attempt + 1))
+            return stub
+
+        return await self._transact(tickets.key_of(ticket.page), plan)
 
     async def folders(self) -> FolderRecord:
         return await self._read("folders", FolderRecord) or FolderRecord()
@@ -613,8 +681,17 @@ class Registry:
         self.misplaced.difference_update(each.id for each in placed.values())
         return list(placed.values())
 
-    async def _swap(self, key: str, kind: type[T], change: Callable[[T | None], T]) -> T:
+    async def _swap(
+        self, key: str, kind: type[T], change: Callable[[T | None], T], ticket: Ticket | None = None
+    ) -> T:
+        """With a ticket that is spent, it returns the value as it now is."""
+
         async def plan(draft: _Draft) -> T:
+            if ticket and (await draft.page(ticket)).stub(ticket).is_spent:
+                return cast(T, await draft.read(key, kind))
+            if ticket:
+                await draft.require(ticket)
+                await draft.put_stub(ticket, Stub(ticket.attempt, is_spent=True))
             if (new := change(old := await draft.read(key, kind))) is not old:
                 draft.values[key] = new
             return new

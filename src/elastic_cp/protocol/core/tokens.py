@@ -22,6 +22,12 @@ class Token(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that name nobody, on the operator's word."""
     added_at: float
     digest: str
+    era: str = ""
+    """Is drawn anew when the operator confirms it after a restore."""
+
+    @property
+    def standing(self) -> str:
+        return self.digest + self.era
 
     @property
     def sees_labels(self) -> bool:
@@ -37,8 +43,6 @@ def digest_of(secret: str) -> str:
 
 
 def with_token(new: Token, tokens: list[Token]) -> list[Token]:
-    if new in tokens:
-        return tokens
     if any(each.name == new.name for each in tokens):
         raise InputError(f"there is a token named {new.name} already; revoke it first")
     if len(tokens) >= MOST_TOKENS:

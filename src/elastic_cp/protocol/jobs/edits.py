@@ -12,9 +12,11 @@ class Cancel(msgspec.Struct, frozen=True, tag=True):
     """Stops a job, and keeps its saved versions. A job that has ended stays as it is."""
 
     time: float
+    restarts: int
+    """The job's, when this was asked. Here and in `Restart`, a later run is not meant."""
 
     def apply(self, record: JobRecord) -> JobRecord:
-        if record.ended:
+        if record.ended or record.restarts != self.restarts:
             return record
         return record.given_up("cancelled", None).with_event(Event(self.time, "note", "cancelled"))
 
@@ -23,8 +25,11 @@ class Restart(msgspec.Struct, frozen=True, tag=True):
     """Starts a job again from its input. Its versions are given up, and their numbers not reused."""
 
     time: float
+    restarts: int
 
     def apply(self, record: JobRecord) -> JobRecord:
+        if record.restarts != self.restarts:
+            return record
         if record.state in SUCCEEDED or record.uploading:
             why = "its files never arrived" if record.uploading else "it has a result"
             raise InputError(f"job {record.id} is not restarted, since {why}; submit a new job")
@@ -32,7 +37,7 @@ class Restart(msgspec.Struct, frozen=True, tag=True):
             raise InputError(
                 f"job {record.id} is not restarted, since it changes a dataset; repeat the command"
             )
-        fresh = replace(record.restarted(), restarted_after=record.version or 0)
+        fresh = replace(record.restarted(), restarted_after=record.version or 0, restarts=self.restarts + 1)
         return fresh.with_event(Event(self.time, "note", "restarted from the input"))
 
 
@@ -51,6 +56,8 @@ class EndUpload(msgspec.Struct, frozen=True, tag=True):
     lists: Folder | None
 
     def apply(self, record: JobRecord) -> JobRecord:
+        if not record.uploading:
+            return record
         new = replace(record, uploading=False, **msgspec.structs.asdict(self))
         return new.given_up(record.state, record.reason) if record.ended else new
 

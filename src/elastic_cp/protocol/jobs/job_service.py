@@ -50,7 +50,7 @@ class JobService:
         """`candidates` gives a few nodes that would know the next leader."""
         self._registry, self._catalog = registry, catalog
         self._progress, self._candidates, self._until_awake = progress, candidates, until_awake
-        self._submitted: deque[tuple[JobRecord, int, asyncio.Future[JobRecord]]] = deque()
+        self._submitted: deque[tuple[m.Submit, int, asyncio.Future[JobRecord]]] = deque()
         """Each with its size in the ledger."""
         self._admitted: set[str] = set()
         """Jobs that count toward the bound, and may not be in the catalog yet."""
@@ -69,7 +69,7 @@ class JobService:
             case m.ReadKey():
                 return await self._read(request.key)
             case m.Submit():
-                return await _in_time(self._submit(request.record), WRITE_S)
+                return await _in_time(self._submit(request), WRITE_S)
             case m.Amend():
                 await self._require_readable(request.job)
                 return await _in_time(request.carry_out(self._registry), WRITE_S)
@@ -77,7 +77,8 @@ class JobService:
                 await self._require_readable(*request.jobs)
                 return await _in_time(self._delete(request), WRITE_S)
 
-    async def _submit(self, record: JobRecord) -> m.Admission:
+    async def _submit(self, request: m.Submit) -> m.Admission:
+        record = request.record
         catalog, job, size = self._catalog, record.id, len(encode(record))
         if (
             size > bounds.VALUE_BYTES // 2 or label_files.bare_job(record) != record
@@ -94,7 +95,7 @@ class JobService:
             if job not in catalog.records and job not in self._admitted:
                 return m.Admission("full", min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S))
         created: asyncio.Future[JobRecord] = asyncio.get_running_loop().create_future()
-        self._submitted.append((record, size, created))
+        self._submitted.append((request, size, created))
         self._admitted.add(job)
         try:
             async with self._creating:
@@ -109,25 +110,28 @@ class JobService:
         """Commits the oldest submissions together. If this is cancelled, the next caller takes them."""
         while self._submitted[0][2].done():
             self._submitted.popleft()
-        batch, size = list[tuple[JobRecord, asyncio.Future[JobRecord]]](), 0
-        for record, own_size, created in self._submitted:
+        batch, size = list[tuple[m.Submit, asyncio.Future[JobRecord]]](), 0
+        for request, own_size, created in self._submitted:
             size += own_size
             if len(batch) == JOBS_AT_ONCE or (batch and size > BATCH_BYTES):
                 break
-            batch += [(record, created)] * (not created.done())
+            batch += [(request, created)] * (not created.done())
         # A batch must not be written for clients who have gone.
         gone = asyncio.wait([created for _, created in batch], return_when=asyncio.FIRST_COMPLETED)
-        found: Any = await first(self._registry.create_jobs([record for record, _ in batch]), gone)
-        for (_, created), record in zip(batch, found, strict=True) if isinstance(found, list) else ():
-            self._admitted.discard(record.id)
+        records, tickets = [own.record for own, _ in batch], [own.ticket for own, _ in batch]
+        found: Any = await first(self._registry.create_jobs(records, tickets), gone)
+        for (request, created), own in zip(batch, found, strict=True) if isinstance(found, list) else ():
+            self._admitted.discard(request.record.id)
             if not created.done():
-                created.set_result(record)
+                created.set_exception(own) if isinstance(own, InputError) else created.set_result(own)
 
     async def _delete(self, request: m.Delete) -> list[str]:
         catalog = self._catalog
         await catalog.changed.until(lambda: catalog.is_whole)
         strays = () if catalog.rollback.lost else catalog.strays()
-        deleted = await self._registry.delete_jobs(request.jobs, only_ended=request.only_ended, strays=strays)
+        deleted = await self._registry.delete_jobs(
+            request.jobs, only_ended=request.only_ended, strays=strays, ticket=request.ticket
+        )
         for job in deleted:  # Also again, for files that an upload has brought since.
             catalog.tell(JobRecord.of_deleted(job))
         return deleted

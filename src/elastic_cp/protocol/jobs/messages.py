@@ -9,6 +9,7 @@ from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.registry import Registry
+from elastic_cp.protocol.core.tickets import Ticket
 from elastic_cp.protocol.jobs.edits import Edit, existing
 
 GATHER_S, HOLD_S = 0.25, 1.25
@@ -102,9 +103,10 @@ class Admission(msgspec.Struct, frozen=True):
 
 class Submit(Request[Admission], frozen=True):
     record: JobRecord
+    ticket: Ticket | None = None
 
     async def carry_out(self, registry: Registry) -> Admission:
-        return Admission.of(self.record, await registry.create_job(self.record))
+        return Admission.of(self.record, await registry.create_job(self.record, self.ticket))
 
 
 class Amend(Request[JobRecord], frozen=True):
@@ -113,12 +115,13 @@ class Amend(Request[JobRecord], frozen=True):
     job: str
     edit: Edit
     token: str
+    ticket: Ticket | None = None
 
     async def carry_out(self, registry: Registry) -> JobRecord:
         def change(record: JobRecord) -> JobRecord:
             return self.edit.apply(existing(self.job, record))
 
-        return await registry.update_job(self.job, change, self.token)
+        return await registry.update_job(self.job, change, self.token, self.ticket)
 
 
 class Delete(Request[list[str]], frozen=True):
@@ -126,9 +129,10 @@ class Delete(Request[list[str]], frozen=True):
 
     jobs: tuple[str, ...]
     only_ended: bool = False
+    ticket: Ticket | None = None
 
     async def carry_out(self, registry: Registry) -> list[str]:
-        return await registry.delete_jobs(self.jobs, only_ended=self.only_ended)
+        return await registry.delete_jobs(self.jobs, only_ended=self.only_ended, ticket=self.ticket)
 
 
 class News(msgspec.Struct, frozen=True):

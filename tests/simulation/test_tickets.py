@@ -1,0 +1,97 @@
+"""A request of a client with the keys that is repeated, or arrives late, undoes nothing that came since."""
+
+import asyncio
+from datetime import date
+from unittest import mock
+
+import pytest
+
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.access import tokens
+from elastic_cp.protocol.access.backups import keep_files
+from elastic_cp.protocol.access.datasets import delete_dataset
+from elastic_cp.protocol.core.registry import REMEMBERED_WRITES
+from elastic_cp.protocol.core.tickets import STUBS_A_PAGE, Page, Stub, Ticket
+from elastic_cp.protocol.jobs.edits import RenewUpload
+from tests.simulation import users
+from tests.simulation.scenarios import finished
+from tests.simulation.stored_datasets import NAME
+from tests.simulation.test_datasets import play
+
+
+async def held_back(world, call):
+    """The request that the call would send, as if its client gave up while it was on its way."""
+    with (
+        mock.patch.object(world.control, "_write", side_effect=TimeoutError) as write,
+        pytest.raises(TimeoutError),
+    ):
+        await call
+    return write.call_args.args[0]
+
+
+@pytest.mark.parametrize("verb", ["cancel", "restart"])
+def test_a_late_cancel_or_restart_leaves_a_later_run_alone(verb):
+    async def story(world, taps):
+        world.wires.delays.append(lambda flight: flight.kind == "OpenWindow" and 30.0)
+        control, job = world.control, await taps.fit()
+        await control._write(request := await held_back(world, getattr(control, verb)(job)))
+        run = (await control.restart(job)).run
+        for _ in range(REMEMBERED_WRITES):
+            await control.amend(job, RenewUpload())
+        await control._write(request)
+        world.wires.delays.clear()
+        assert (await finished(world, job, 300)).run == run
+
+    play(story)
+
+
+def test_a_late_drop_leaves_a_later_dataset_of_its_name_alone():
+    async def story(world, taps):
+        request = await held_back(world, taps.drop(date(2025, 3, 6)))
+        await delete_dataset(world.control, NAME)
+        await finished(world, await taps.add(list(taps.feed.files)))
+        await world.control._write(request)
+        await users.until(world, lambda: world.records[request.record.id].ended)
+        assert "has been deleted" in world.records[request.record.id].reason and taps.record.before is None
+
+    play(story)
+
+
+WRITES = {
+    "tokens": (
+        lambda own: tokens.add(own, "ann", "viewer", False, ()),
+        lambda own: tokens.revoke(own, "ann"),
+    ),
+    "roster": (lambda own: own.drain("m3"), lambda own: own.drain("m3", undo=True)),
+    "kept": (lambda own: keep_files(own, undo=True), keep_files),
+}
+
+
+@pytest.mark.parametrize("key", WRITES)
+def test_a_write_whose_answer_is_lost_is_not_made_again_after_its_opposite(key):
+    async def story(world, taps):
+        control, (write, opposite), lost = world.control, WRITES[key], [key]
+        world.ledger.landings.append(lambda own, _: own in lost and (lost.clear() or 0.001))
+        landed = world.when(lambda seen: (seen.what, seen.name) == ("swap", key))
+        writing = asyncio.ensure_future(write(control))
+        await landed
+        await opposite(control)
+        await writing
+        registry = control.registry
+        assert not (lost or await registry.tokens() or (await registry.roster()).drained)
+        assert bool((await registry.files_kept()).token) == (key == "kept")
+        await keep_files(control, undo=True)
+
+    play(story)
+
+
+def test_a_page_is_bounded_and_a_ticket_is_void_before_its_stub_is_dropped():
+    first, *others = (Ticket(id=str(own), page=0, issued=own) for own in range(STUBS_A_PAGE + 1))
+    page = Page().with_stub(first, Stub(is_spent=True))
+    for ticket in others:
+        assert page.stub(first).is_spent
+        page = page.with_stub(ticket, Stub()).with_stub(ticket, Stub(is_spent=True))
+    assert len(page.stubs) == STUBS_A_PAGE
+    for own, ticket in ((page, first), (Page(), others[0])):  # The second is of a ledger that has gone back.
+        with pytest.raises(InputError, match="out of date"):
+            own.stub(ticket)
