@@ -38,6 +38,11 @@ def test_a_second_run_starts_from_the_week_before_and_a_bad_one_changes_nothing(
     kept = run_json("dataset", "show", "taps", "--cluster", "team")["rows"]
     assert kept == again["total"] == len(with_outage(taps(2))) + len(taps(3))
     assert len(run_json("jobs", "--cluster", "team")) == 4
+    (desk / "results/latest/notes.txt").write_text("c0 are commuters")
+    status, again = weekly("week-2")
+    assert status == 0 and [own.read_text() for own in desk.glob("results/*/notes.txt")] == [
+        "c0 are commuters"
+    ]
     assert weekly("week-2", "--time-limit 0.0001") == (3, again)
     (desk / "results/before").unlink()  # As the script of earlier releases leaves the folder.
     assert weekly("week-2") == (2, again)

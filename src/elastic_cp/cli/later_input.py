@@ -11,6 +11,9 @@ Unknown = Annotated[
     str | None, Option(metavar="FILE", help="What was not observed of INPUT, such as outages.")
 ]
 Multiline = Annotated[bool, Option("--multiline", help="Quoted CSV cells of INPUT may hold line breaks.")]
+AllowOverlap = Annotated[
+    bool, Option("--allow-overlap", help="Add up the rows of INPUT even if they repeat in every column.")
+]
 CountRows = Annotated[
     bool, Option("--count-rows", help="Each row of INPUT counts 1, whatever its columns are named.")
 ]

@@ -155,6 +155,7 @@ def anomalies(
     unknown: later_input.Unknown = None,
     where: later_input.Where = None,
     multiline: later_input.Multiline = False,
+    allow_overlap: later_input.AllowOverlap = False,
     count_rows: later_input.CountRows = False,
     value_is: Annotated[
         Literal["count", "amount"] | None, Option(help="What the value is, unless the result records that.")
@@ -188,6 +189,7 @@ def anomalies(
             unknown=unknown,
             where=where or None,
             multiline=multiline,
+            allow_overlap=allow_overlap,
             count_rows=count_rows,
             value_is=value_is,
             earlier=earlier or None,

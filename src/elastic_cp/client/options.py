@@ -143,7 +143,13 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
             if value is not None and name in ("lookup", "names"):
                 from elastic_cp.client import small_tables  # It imports Arrow.
 
-                plain = (small_tables.read_lookups if name == "lookup" else small_tables.read_names)(value)
+                quoting = {
+                    own: options.get(own) for own in ("trust_quotes", "trust_lone_quotes") if options.get(own)
+                }
+                is_lookup = name == "lookup"
+                plain = (
+                    small_tables.read_lookups(value, quoting) if is_lookup else small_tables.read_names(value)
+                )
             plain = _week_start(value) if value is not None and name == "week_starts" else plain
             plain = _listed(value) if value is not None and name in _LISTS else plain
             plain = msgspec.to_builtins(plain, enc_hook=lambda array: array.tolist())

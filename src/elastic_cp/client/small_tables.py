@@ -2,7 +2,6 @@
 
 import os
 import re
-from collections import Counter
 from collections.abc import Mapping
 from typing import Any
 
@@ -14,35 +13,36 @@ from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.tables import as_table
 from elastic_cp.client.wording import LONGEST_NAME, is_one_line
 from elastic_cp.errors import InputError
-from elastic_cp.tensor.arrays import decoded, plain_text, text_array
-from elastic_cp.tensor.input.columns.cells import BadCell, empty_cells
-from elastic_cp.tensor.input.columns.derived import spelled
+from elastic_cp.tensor.arrays import as_arrow, decoded, plain_text
+from elastic_cp.tensor.input.columns.cells import BadCell, empty_cells, holds_hashes, text_labels
 from elastic_cp.tensor.input.formats import open_table
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
 from elastic_cp.tensor.input.lookups import MOST_ROWS, Lookup
 from elastic_cp.tensor.source import InputOptions
 
 
-def read_lookups(given: Any) -> list[Lookup]:
-    """By column, a file or a table in any form that `fit` takes. Those that were read before stay."""
+def read_lookups(given: Any, quoting: Mapping[str, Any]) -> list[Lookup]:
+    """By column, a file or a table in any form that `fit` takes. Those that were read before stay.
+
+    `quoting` has the fit's options on quotes.
+    """
     if not isinstance(given, Mapping):
         return msgspec.convert(msgspec.to_builtins(given), list[Lookup])
-    return [_lookup(column.strip(), table) for column, table in given.items()]
+    return [_lookup(column.strip(), table, quoting) for column, table in given.items()]
 
 
-def _lookup(column: str, given: Any) -> Lookup:
+def _lookup(column: str, given: Any, quoting: Mapping[str, Any]) -> Lookup:
     flag = f"--lookup {column}"
     if are_riders(column):
         raise InputError(
             f"{flag}: results keep that table and no erasure reaches it, so it cannot list riders"
         )
-    columns = _columns(flag, given)
+    columns = _columns(flag, given, **quoting)
     if len(columns) < 2:
         raise InputError(f"{flag} needs a column of labels, and at least one more")
-    rows = list(dict.fromkeys(row for row in zip(*columns.values(), strict=True) if row[0]))
-    for label in (label for label, count in Counter(row[0] for row in rows).items() if count > 1):
-        raise InputError(f"{flag}: {label!r} has two different rows; keep one")
-    return Lookup.of(column, list(columns)[1:], [[row[at] for row in rows] for at in range(len(columns))])
+    names = sorted(columns, key=lambda name: name.lower() != column.lower())
+    rows = list(dict.fromkeys(row for row in zip(*map(columns.__getitem__, names), strict=True) if row[0]))
+    return Lookup.of(column, names[1:], [[row[at] for row in rows] for at in range(len(names))])
 
 
 def read_names(given: Any) -> dict[int, str]:
@@ -69,9 +69,9 @@ def read_names(given: Any) -> dict[int, str]:
     return names
 
 
-def _columns(flag: str, given: Any) -> dict[str, list[str]]:
-    """As text. A missing cell is an empty one."""
-    options = InputOptions.for_new_job({})
+def _columns(flag: str, given: Any, **quoting: Any) -> dict[str, list[str]]:
+    """As they are written. A missing cell is an empty one."""
+    options = InputOptions.for_new_job({**quoting, "multiline": True})
     if isinstance(given, str | os.PathLike):
         try:
             file = open_table(objects.absolute(given), options)
@@ -85,7 +85,7 @@ def _columns(flag: str, given: Any) -> dict[str, list[str]]:
         parts = {name: table[name].chunks for name in table.column_names}
     named = {name.strip(): own for name, own in parts.items() if not is_unnamed(name)}
     _require_few(flag, max((sum(map(len, own)) for own in named.values()), default=0))
-    return {name: [text for part in own for text in _texts(part, options)] for name, own in named.items()}
+    return {name: _texts(own) if own else [] for name, own in named.items()}
 
 
 def _require_few(flag: str, rows: int) -> None:
@@ -93,13 +93,13 @@ def _require_few(flag: str, rows: int) -> None:
         raise InputError(f"{flag} takes a table of up to {MOST_ROWS:,} rows")
 
 
-def _texts(column: pa.Array, options: InputOptions) -> list[str]:
+def _texts(parts: list[pa.Array]) -> list[str]:
     """A column that cannot be labels, as one of coordinates, stops no use of the others."""
-    empty = empty_cells(column := plain_text(decoded(column)), (), nan_is_empty=True)
-    texts = [
-        "" if empty is not None and empty[at] else str(cell) for at, cell in enumerate(column.to_pylist())
-    ]
+    column = pa.concat_arrays([plain_text(decoded(part)) for part in parts])
+    empty = empty_cells(column, (), nan_is_empty=True)
+    filled = column if empty is None else column.filter(as_arrow(~empty))
     try:
-        return list(spelled(text_array(texts), options).to_pylist())
-    except BadCell:
-        return texts
+        texts = iter(text_labels(filled, hexadecimal=holds_hashes(filled)).to_pylist())
+    except (BadCell, pa.ArrowException):
+        texts = map(str, filled.to_pylist())
+    return ["" if empty is not None and empty[at] else next(texts) for at in range(len(column))]

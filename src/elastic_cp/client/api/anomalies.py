@@ -55,6 +55,7 @@ def anomalies(
     value_is: Literal["count", "amount"] | None = None,
     where: Where = None,
     multiline: bool = False,
+    allow_overlap: bool = False,
     count_rows: bool = False,
     earlier: Any = None,
     read_alike: bool = False,
@@ -89,7 +90,7 @@ def anomalies(
     for each in results:
         asked.check(each)
     stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where, value_is=value_is)
-    options = later_reading(result, stated, multiline, count_rows)
+    options = later_reading(result, stated | Options(allow_overlap=allow_overlap), multiline, count_rows)
     require_kind_of_value(options)
     summed, left_out = to_be_summed(asked, results, options.unknown)
     with contextlib.ExitStack() as stack:

@@ -220,7 +220,7 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         reading = warm.reading_as(earlier, values) if earlier else InputOptions.for_new_job(values)
         if earlier and assigned:
             sayable = "multiline", "count_rows", "value", "since", "until", "closed", "unknown", "where"
-            own = {name: getattr(reading, name) for name in sayable}
+            own = {name: getattr(reading, name) for name in (*sayable, "allow_overlap")}
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)
         notes |= component_names.notes_on(values.get("names") or {}, earlier)

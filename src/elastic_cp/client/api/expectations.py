@@ -75,6 +75,7 @@ def expected(
     unknown: Any = None,
     where: Where = None,
     multiline: bool = False,
+    allow_overlap: bool = False,
     count_rows: bool = False,
     cluster: Cluster | Location | None = None,
     lookup: Mapping[str, Any] | None = None,
@@ -113,7 +114,7 @@ def expected(
             raise InputError(f"{result.location} expects cells with a 1, which --beside's sums do not count")
         check_size([result.shape[result.mode_index(mode)] for mode in modes])
         stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where)
-        options = later_reading(result, stated, multiline, count_rows)
+        options = later_reading(result, stated | Options(allow_overlap=allow_overlap), multiline, count_rows)
         beside = given_cells(beside) if result.summary.only_given else beside
         with as_paths(counted_as(result, beside)) as paths:
             margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)

@@ -42,6 +42,7 @@ def later_reading(result: ResultFolder, stated: Options, multiline: bool, count_
         unknown=own.unknown or options.unknown,
         value_is=own.value_is or options.value_is,
         multiline=multiline or options.multiline,
+        allow_overlap=own.allow_overlap,
     )
     if count_rows:
         if options.value and (own.value_is or result.summary.value_is) != "count":

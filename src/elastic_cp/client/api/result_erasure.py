@@ -12,7 +12,7 @@ from elastic_cp.client.lists import read_lists
 from elastic_cp.client.options import Location
 from elastic_cp.client.results import remote
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.label_removal import Erasure
+from elastic_cp.client.results.label_removal import Erasure, names_in
 from elastic_cp.client.results.layout import Replaced
 from elastic_cp.client.results.staging_folder import sync_removal
 from elastic_cp.errors import ElasticError, InputError
@@ -71,7 +71,11 @@ def erase(
 
 def _erasure(folder: ResultFolder, lists: Mapping[str, list[str]], exact_labels: bool) -> Erasure:
     options = msgspec.convert(folder.summary.options, InputOptions)
-    known = [*folder.modes, *(own.name for own in options.where)]
+    known = [
+        *(name for mode in folder.modes for name in names_in(mode)),
+        *(own.name for own in options.where),
+    ]
+    known += (name for own in options.lookup for name in (own.column, *own.gives))
     known += options.unknown.columns if options.unknown else ()
     for name in (name for name in lists if name.lower() not in map(str.lower, known)):
         folder.mode_index(name)  # It refuses, since a misspelled mode would seem to hold nobody.

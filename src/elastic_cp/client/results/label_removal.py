@@ -32,7 +32,7 @@ from elastic_cp.tensor.factor_files import GROUP_ROWS, LABEL
 from elastic_cp.tensor.input import path_labels
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.labelling import marks
-from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, loosest
+from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, columns_in, loosest
 from elastic_cp.tensor.labelling.spellings import trimmed
 from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.stored.erasures import as_stored
@@ -46,6 +46,11 @@ _TYPED = {
     "integers": replace(_TEXT, kind="integer", label_type="int64"),
     "bytes": replace(_TEXT, as_hex=True),
 }
+
+
+def names_in(mode: str) -> set[str]:
+    """In lower case: those under which a list reaches the mode's labels."""
+    return {mode.lower(), *(half.strip() for half in mode.lower().split("+"))}
 
 
 class Erasure:
@@ -67,7 +72,7 @@ class Erasure:
         self._rows: dict[Path, np.ndarray] = {}
         self.held: dict[str, int] = {}
         """By mode, how many of the labels have rows."""
-        for mode in (mode for mode in result.exported_modes if mode.lower() in self._lists):
+        for mode in (mode for mode in result.exported_modes if self._lists.keys() & names_in(mode)):
             with resources.thread_pool() as pool:
                 paths = self._files(mode)
                 self._rows |= zip(paths, pool.map(self._rows_in, paths, [mode] * len(paths)), strict=True)
@@ -140,8 +145,14 @@ class Erasure:
             raise
 
     def _rows_in(self, path: Path, mode: str) -> np.ndarray:
-        rows = np.flatnonzero(self._are_listed(mode, labels := self._labels_in(path)))
-        near = labels.take(as_arrow(rows))
+        labels = self._labels_in(path)
+        for name, own in columns_in(mode, labels):
+            self._refuse_doubts(name, own.filter(as_arrow(self._are_listed(name, own))))
+        return np.flatnonzero(self._are_listed(mode, labels))
+
+    def _refuse_doubts(self, mode: str, near: pa.Array) -> None:
+        if not len(near):
+            return
         doubtful = near.filter(as_arrow(~self._are_spelled_alike(mode, near)))
         found = self._listed_as(mode, doubtful).tolist()
         for label, form, at in zip(doubtful.to_pylist(), loosest(doubtful).to_pylist(), found, strict=True):
@@ -151,10 +162,11 @@ class Erasure:
                     f"{self._result.location} has the {mode} {str(label)!r}, which may be the listed "
                     f"{listed!r}; if it is, list it as {label}, and otherwise say --exact-labels"
                 )
-        return rows
 
     def _are_listed(self, name: str, labels: pa.Array) -> np.ndarray:
         """In any spelling, unless the user has said that each spelling is a label of its own."""
+        if len(ends := columns_in(name, labels)) > 1:
+            return np.asarray(np.logical_or(*(self._are_listed(*end) for end in ends)))
         if name.lower() not in self._lists or not len(labels):
             return np.zeros(len(labels), np.bool_)
         if self._is_exact:
@@ -183,6 +195,12 @@ class Erasure:
             if self._are_listed(own.name, text_array(own.labels)).any():
                 options["where"] = filters = list(options["where"])
                 filters[at] = filters[at] | {"labels": []}
+        tables = [
+            own.without(lambda name, cells: self._are_listed(name, text_array(cells)))
+            for own in self._options.lookup
+        ]
+        if tables != list(self._options.lookup):
+            options["lookup"] = msgspec.json.decode(msgspec.json.encode(tables))
         unknown = options.get("unknown") and msgspec.convert(options["unknown"], Unknown)
         if unknown and (left := self._unknown_without(unknown)) != unknown:
             options["unknown"] = msgspec.json.decode(msgspec.json.encode(left))

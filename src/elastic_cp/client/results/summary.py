@@ -359,9 +359,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         return [note for note in self.notes_on_unknown_cells if DARK_ROWS in note]
 
     def reading(self) -> InputOptions:
-        """How another week's input is read: as this one's was, but for its dates."""
+        """How another week's input is read: as this one's was, but for its dates and its consent."""
         options = msgspec.convert(self.options, InputOptions)
-        options = replace(options, value=self.value, since=None, until=None, closed=None)
+        options = replace(options, value=self.value, since=None, until=None, closed=None, allow_overlap=False)
         dataset = self.dataset.name if self.dataset else None
         options = replace(options, unknown=options.unknown and options.unknown.for_other_input(dataset))
         said = {name: bool(self.options.get(name)) for name in ("multiline", "trust_quotes")}

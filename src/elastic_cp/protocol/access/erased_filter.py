@@ -29,7 +29,8 @@ async def without_erased(
 ) -> tuple[Spec, Mapping[str, EarlierRows], Sums | None]:
     """`rows` and `sums` are a warm start's. If erasures are out of reach, `dataset show` lists the job."""
     assert dataset.schema
-    if not (rows or spec.options.unknown or any(own.labels for own in spec.options.where)):
+    options = spec.options
+    if not (rows or options.unknown or options.lookup or any(own.labels for own in options.where)):
         return spec, rows, sums
     if spec.options.unknown and dataset.options.unknown:  # The job need not hold them twice.
         given, first_day = spec.options.unknown, day_of(dataset.before or date.min)

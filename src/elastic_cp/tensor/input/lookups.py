@@ -3,7 +3,8 @@
 import base64
 import functools
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import compress
 
 import msgspec
 
@@ -35,7 +36,19 @@ class Lookup(msgspec.Struct, frozen=True):
         return labels, given[[own.lower() for own in self.gives].index(name.lower())]
 
     def lacking(self, label: object, name: str) -> str:
-        return f"--lookup {self.column} has no {name} for {str(label)!r}; add that to its table"
+        cell = dict(zip(*self.cells(name), strict=True)).get(str(label))
+        advice = f"{cell!r} counts as missing, so write that otherwise" if cell else "add that to its table"
+        return f"--lookup {self.column} has no {name} for {str(label)!r}; {advice}"
+
+    def without(self, are_erased: Callable[[str, list[str]], Iterable[bool]]) -> "Lookup":
+        """Without the rows that have an erased label. `are_erased` takes a column's name and its cells."""
+        if self.packed is None:
+            return self
+        columns = _unpacked(self.packed)
+        marks = zip(*map(are_erased, (self.column, *self.gives), columns), strict=True)
+        if all(is_kept := [not any(row) for row in marks]):
+            return self
+        return Lookup.of(self.column, self.gives, [list(compress(own, is_kept)) for own in columns])
 
 
 @functools.lru_cache(maxsize=8)

@@ -13,7 +13,7 @@ from typing import Protocol
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from elastic_cp.tensor.arrays import decoded, text_array
+from elastic_cp.tensor.arrays import decoded, is_text, text_array
 from elastic_cp.tensor.labelling.spellings import (
     as_read,
     holds_byte,
@@ -26,6 +26,8 @@ from elastic_cp.tensor.labelling.spellings import (
     without_odd_zeros,
 )
 
+ARROW = " → "
+"""Between the two labels of a pair."""
 _UUID = r"^\{?([0-9a-f]{8})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{4})-([0-9a-f]{12})\}?$"
 _DAY = r"(?:[0-9]{4}-[0-9]{2}-[0-9]{2} )?"
 _TWELVE_HOURS = r"^(0?[1-9]|1[0-2])(:[0-9:.]+) ?([ap])m$"
@@ -96,6 +98,20 @@ def loosest(labels: pa.Array) -> pa.Array:
     if text_bytes(texts).max(initial=0) >= ord("f") and pc.min(pc.binary_length(texts)).as_py() <= 5:
         texts = replaced(texts, ("^t(rue)?$", "1"), ("^f(alse)?$", "0"))
     return without_idle_zeros(texts)
+
+
+def halves(pairs: pa.Array) -> list[pa.Array]:
+    """Of the labels of a pair of columns, as strings."""
+    split = pc.split_pattern(pairs, ARROW, max_splits=1)
+    return [pc.list_element(split, at) for at in (0, 1)]
+
+
+def columns_in(mode: str, labels: pa.Array) -> list[tuple[str, pa.Array]]:
+    """A result's mode with its labels; or, if it is a pair, each column with its half of them."""
+    names = [name.strip() for name in mode.split("+")]
+    if len(names) == 2 and is_text(labels.type) and pc.all(pc.match_substring(labels, ARROW)).as_py():
+        return list(zip(names, halves(labels.cast(pa.string())), strict=True))
+    return [(mode, labels)]
 
 
 def as_truths(texts: pa.Array) -> pa.Array:

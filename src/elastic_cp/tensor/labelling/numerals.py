@@ -34,6 +34,11 @@ def of_key(column: Mode) -> str:
     return _OF_KEY + column.source.lower()
 
 
+def of_half(pair: str, at: int) -> str:
+    """The same for the first or the second label of a pair."""
+    return f"{pair} {at}"
+
+
 def signs_in(
     name: str, column: pa.Array, *, is_bare: bool = False, kinds: np.ndarray | None = None
 ) -> frozenset[Numerals]:

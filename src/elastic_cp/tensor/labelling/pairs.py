@@ -22,9 +22,9 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
 from elastic_cp.tensor.labelling import styles
-from elastic_cp.tensor.labelling.forms import loosest
+from elastic_cp.tensor.labelling.forms import halves, loosest
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
-from elastic_cp.tensor.labelling.numerals import of_key, refuse_by_signs
+from elastic_cp.tensor.labelling.numerals import of_half, of_key, refuse_by_signs
 from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS
 from elastic_cp.tensor.source import Mode, Schema, Seen
 
@@ -99,6 +99,8 @@ class Search(msgspec.Struct, frozen=True):
     """None for the key."""
     doubts: tuple[Doubt, ...]
     most: int = PROBES_SENT
+    is_of_pair: bool = False
+    """The mode's labels have two halves, which count as two columns."""
 
     @property
     def tick(self) -> int:
@@ -150,6 +152,7 @@ class Search(msgspec.Struct, frozen=True):
         self, columns: Sequence[pa.Array], *, are_probes: bool = False
     ) -> tuple[Array, Array, list[pa.Array]]:
         """Of the rows in doubt: the hashes of their loosest forms and spellings, and the cells in doubt."""
+        columns = halves(columns[0].cast(pa.string())) if self.is_of_pair else columns
         exact, loose, is_in_doubt = list(columns), list(columns), np.zeros(len(columns[0]), np.bool_)
         for doubt in self.doubts:
             exact[doubt.column] = texts = decoded(columns[doubt.column]).cast(pa.string())
@@ -172,9 +175,9 @@ def searches(schema: Schema, seen: Seen, most: int = PROBES_SENT) -> list[Search
     """Those that the signs call for, which is usually none. It raises what they show by themselves."""
     refuse_by_signs(seen)
     found = [
-        Search(at, (Doubt(0, mode.source, patterns),), most)
+        Search(at, in_doubt, most, len(mode.derived_from) > 1)
         for at, mode in enumerate(schema.modes)
-        if (patterns := _patterns(mode.name, [mode], seen))
+        if (in_doubt := _doubts(mode, seen))
     ]
     doubts = []
     for at, column in enumerate(schema.key):
@@ -186,6 +189,14 @@ def searches(schema: Schema, seen: Seen, most: int = PROBES_SENT) -> list[Search
         if tick := styles.tick_in_conflict(own):  # Two exact times within a tick are no pair.
             found.append(Search(None, (Doubt(at, column.source, (), tick=tick),), most))
     return [*found, Search(None, tuple(doubts), most)] if doubts else found
+
+
+def _doubts(mode: Mode, seen: Seen) -> tuple[Doubt, ...]:
+    columns = [(mode.name, mode.source)]
+    if len(mode.derived_from) > 1:
+        columns = [(of_half(mode.name, at), source) for at, source in enumerate(mode.derived_from)]
+    doubts = (Doubt(at, source, _patterns(name, [mode], seen)) for at, (name, source) in enumerate(columns))
+    return tuple(own for own in doubts if own.patterns)
 
 
 def of_the_key(schema: Schema, seen: Seen) -> list[Search]:
@@ -233,7 +244,8 @@ def _patterns(name: str, modes: Sequence[Mode], seen: Seen) -> tuple[str, ...]:
     shortest = min((each.shortest for each in signs if each.shortest), default=0)
     longest = max((each.longest_padded for each in signs), default=0)
     patterns = styles.in_conflict({each.style for each in signs})
-    patterns += [_DIGITS] * (shortest < longest and not keeps_zeros_apart(modes, seen))
+    are_apart = keeps_zeros_apart(modes, seen) or any(each.are_apart for each in signs)
+    patterns += [_DIGITS] * (shortest < longest and not are_apart)
     patterns += [styles.NUMBER] * any(each.idle_fractions for each in signs)
     return tuple(sorted(set(patterns)))
 

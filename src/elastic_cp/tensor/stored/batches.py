@@ -11,7 +11,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.hours import QUARTER_S
-from elastic_cp.tensor.input.columns.derived import paired
+from elastic_cp.tensor.input.columns.derived import paired, spelled
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
@@ -132,8 +132,12 @@ class Coded:
 
     def _pair(self, mode: Mode) -> tuple[Array, Labels]:
         if mode not in self._pairs:
+            question = self.question
             codes, labels = paired(
-                *((self._codes(at), self._labels(at).to_arrow()) for at in self.question.columns_of(mode))
+                *(
+                    (self._codes(at), spelled(self._labels(at).to_arrow(), own, question.options))
+                    for at, own in zip(question.columns_of(mode), question.sources_of(mode), strict=True)
+                )
             )
             self._pairs[mode] = codes, Labels.from_arrow(labels)
         return self._pairs[mode]

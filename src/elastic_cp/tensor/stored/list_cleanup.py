@@ -12,6 +12,7 @@ from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.input.unknown.list_union import with_pruned
 from elastic_cp.tensor.input.unknown.mode_match import local_times
+from elastic_cp.tensor.labelling.forms import columns_in
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Filter, InputOptions, Schema
 from elastic_cp.tensor.stored.erasures import Erased, Met, as_stored
@@ -26,6 +27,8 @@ class Pruner:
 
     def are_erased(self, column: str, labels: Labels) -> Array:
         """Also those that only may be the same, since the dataset has no row of them either."""
+        if len(ends := columns_in(column, labels.to_arrow())) > 1:
+            return np.logical_or(*(self._are_listed(name, own.to_pylist()) for name, own in ends))
         if not (erased := self._erased.get(column.lower())):
             return np.zeros(len(labels), np.bool_)
         found, doubted = erased.judged(labels.as_text(), Met(), doubts=not self._stored.exact_labels)
@@ -34,7 +37,9 @@ class Pruner:
 
     def pruned(self, options: InputOptions, before: date | None = None) -> InputOptions:
         unknown = options.unknown and self._outages(options.unknown, before)
-        return replace(options, where=tuple(map(self._filter, options.where)), unknown=unknown)
+        where = tuple(map(self._filter, options.where))
+        lookup = tuple(own.without(self._are_listed) for own in options.lookup)
+        return replace(options, where=where, lookup=lookup, unknown=unknown)
 
     def _are_listed(self, name: str, texts: Sequence[str]) -> Array:
         if name.lower() not in self._erased or not (column := self._columns.mode_called(name)):

@@ -9,7 +9,6 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.input import lookups
-from elastic_cp.tensor.input.columns import derived
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Mode, Schema
 from elastic_cp.tensor.stored.columns import VOID
@@ -22,9 +21,10 @@ class LookupCheck:
         schema: Schema,
         options: InputOptions,
         column_of: Callable[[Mode], int | None],
+        labels_of: Callable[[Mode, Labels], Labels],
         lists: Mapping[int, Labels],
     ) -> None:
-        self._options, self._lists = options, lists
+        self._options, self._labels_of, self._lists = options, labels_of, lists
         columns = {
             own: column_of(own) for own in (*schema.modes, *schema.filters) if len(own.derived_from) == 1
         }
@@ -49,7 +49,7 @@ class LookupCheck:
             self._refuse(mode, cut.labels, self._are_lacking(mode, cut.labels), heads)
 
     def _are_lacking(self, mode: Mode, labels: Labels) -> Array:
-        return as_numpy(pc.equal(derived.of_stored(mode, labels.to_arrow(), self._options), ""))
+        return as_numpy(pc.equal(self._labels_of(mode, labels).to_arrow(), ""))
 
     def _refuse(self, mode: Mode, labels: Labels, gaps: Array, used: Array) -> None:
         if len(lacking := used[gaps[used]]) and (lookup := lookups.giving(mode.source, self._options.lookup)):

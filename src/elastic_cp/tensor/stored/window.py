@@ -164,11 +164,17 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         }
         return [coded.get(name.lower()) for name in mode.derived_from or [mode.source]]
 
+    def sources_of(self, mode: Mode) -> list[Mode]:
+        """The stored columns that it is derived from."""
+        return [own for name in mode.derived_from if (own := self.stored.mode_called(name))]
+
     def labels_of(self, mode: Mode, stored: Labels) -> Labels:
         """From those of its one column. They differ if it is looked up."""
         if not mode.derived_from:
             return stored
-        return Labels.from_arrow(derived.of_stored(mode, stored.to_arrow(), self.options))
+        return Labels.from_arrow(
+            derived.of_stored(mode, stored.to_arrow(), self.sources_of(mode)[0], self.options)
+        )
 
 
 class Window:
@@ -211,7 +217,9 @@ class Window:
             [at for at, own in tables.items() if (own == LEFT_OUT).any()] for tables in self.codes
         ]
 
-        self._lookups = LookupCheck(question.schema, question.options, question.column_of, self.lists)
+        self._lookups = LookupCheck(
+            question.schema, question.options, question.column_of, question.labels_of, self.lists
+        )
         self._darkness = darkness_of(question.schema, question.options) if question.options.unknown else None
         self._dark_codes: dict[int, Array] = {}
         if (emptied := question.options.emptied) and (dated := question.stored.dated_mode):

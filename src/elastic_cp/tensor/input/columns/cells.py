@@ -39,6 +39,7 @@ from elastic_cp.tensor.source import InputOptions
 _LARGEST_EXACT = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): 2**53}
 _SHOWN_CHARACTERS = 60
 _FEWEST_CUT = 10
+_SHORTEST_HASH_BYTES = 4
 _PLAIN_NUMBER = r"(?!-0$)-?((0|[1-9][0-9]*)(\.[0-9]+)?|[1-9](\.[0-9]+)?e[-+]?(?!0$)[0-9]+|inf|infinity|nan)"
 _WHOLE_BY_EXPONENT = r"-?[1-9](\.[0-9]+)?e\+?(0?[1-9]|1[0-8])"
 _THOUSANDS = r"^[-+]?[1-9][0-9]{0,2}(%s[0-9]{3})+$"
@@ -177,6 +178,19 @@ def hex_digits(column: pa.Array) -> pa.Array:
         column, as_numpy(digits.is_null()), "is not hexadecimal, and another file has bytes in this column"
     )
     return digits
+
+
+def holds_hashes(cells: pa.Array) -> bool:
+    """Bytes of one length that are not text. Names in another encoding have many lengths, and are refused."""
+    if not is_bytes(cells.type):
+        return False
+    cells = cells.cast(pa.binary())
+    try:
+        cells.cast(pa.string())
+    except pa.ArrowInvalid:
+        lengths = pc.min_max(pc.binary_length(cells)).as_py()
+        return bool(lengths["min"] == lengths["max"] >= _SHORTEST_HASH_BYTES)
+    return False
 
 
 def text_labels(column: pa.Array, *, hexadecimal: bool = False) -> pa.Array:

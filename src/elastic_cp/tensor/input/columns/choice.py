@@ -7,7 +7,6 @@ from itertools import chain
 from typing import NamedTuple
 
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
@@ -15,7 +14,7 @@ from elastic_cp.tensor.arrays import is_bytes, is_text
 from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, TIME_PARTS
 from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns import counts, doubts, order, samples
-from elastic_cp.tensor.input.columns.cells import BadCell, unusable
+from elastic_cp.tensor.input.columns.cells import BadCell, holds_hashes, unusable
 from elastic_cp.tensor.input.columns.meanings import meanings_of
 from elastic_cp.tensor.input.columns.timestamps import (
     can_be_dates,
@@ -39,7 +38,6 @@ from elastic_cp.tensor.source import INSTANT, MOST_MODES, Evidence, Filter, Inpu
 _VALUE_NAMES = ("value", "count")
 _LARGEST_SIZE = 2**31 - 1
 _MOST_FRACTIONS = 4096
-_SHORTEST_HASH_BYTES = 4
 
 
 class NoColumnToFilter(InputError):
@@ -370,24 +368,13 @@ def _label_mode(
     if pa.types.is_decimal(kind):
         return replace(text, label_type="auto")
     if is_bytes(kind):
-        return replace(text, as_hex=_holds_hashes(cells))
+        return replace(text, as_hex=holds_hashes(cells))
     if is_text(kind) or pa.types.is_timestamp(kind) or pa.types.is_time(kind):
         return text
     raise InputError(
         f"{table.path}, column {column!r}: labels must be integers, text or dates, not {kind}; "
         "store them as text, or leave the column out with --modes"
     )
-
-
-def _holds_hashes(cells: pa.Array) -> bool:
-    """Bytes of one length that are not text. Names in another encoding have many lengths, and are refused."""
-    cells = cells.cast(pa.binary())
-    try:
-        cells.cast(pa.string())
-    except pa.ArrowInvalid:
-        lengths = pc.min_max(pc.binary_length(cells)).as_py()
-        return bool(lengths["min"] == lengths["max"] >= _SHORTEST_HASH_BYTES)
-    return False
 
 
 def _time_mode(

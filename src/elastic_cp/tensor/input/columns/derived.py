@@ -3,52 +3,88 @@
 Their labels are text. Files get them as columns here. A dataset uses the same functions on its lists.
 """
 
+import functools
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, text_array
 from elastic_cp.tensor.input import lookups
-from elastic_cp.tensor.input.columns import cells
+from elastic_cp.tensor.input.columns import cells, samples
 from elastic_cp.tensor.input.formats.table import Chunk, ExtendedTable, Table
 from elastic_cp.tensor.input.lookups import Lookup
-from elastic_cp.tensor.labelling.spellings import without_idle_zeros
+from elastic_cp.tensor.labelling.forms import ARROW, canonical, replaced
 from elastic_cp.tensor.source import InputOptions, Mode
 
-ARROW = " → "
-"""Between the two labels of a pair."""
+_SPELLING = ("exact_labels", "strip_zeros", "missing", "reader_edition", "dataset_edition")
 
 
-def spelled(labels: pa.Array, options: InputOptions) -> pa.Array:
-    """As strings, in the one spelling that a mode would give them. Raises `BadCell`."""
-    texts = cells.text_labels(labels)
-    if not options.labels_as_written:
-        texts = cells.one_spelling(cells.tidy_labels(texts, padded=True, trims_zeros=True))
-    return (without_idle_zeros(texts) if options.strip_zeros else texts).cast(pa.string())
+def column_with(cells_of_it: pa.Array) -> Mode:
+    """As much of a column's description as `spelled` needs, from some of its cells."""
+    label_type = "bool" if pa.types.is_boolean(cells_of_it.type) else "string"
+    return Mode(name="", kind="text", label_type=label_type, as_hex=cells.holds_hashes(cells_of_it))
 
 
-def looked_up(lookup: Lookup, name: str, labels: pa.Array, options: InputOptions) -> pa.Array:
-    """An empty text for each label that the table lacks."""
-    listed, given = map(text_array, lookup.cells(name))
-    rows = pc.index_in(spelled(labels, options), spelled(listed, options))
-    return given.take(rows).fill_null("")
+def spelled(labels: pa.Array, column: Mode, options: InputOptions) -> pa.Array:
+    """The one spelling of a column's labels in files, datasets, results and lookup tables.
+
+    They may be numbers or text. One that the column cannot have is null.
+    """
+    texts = canonical(labels, replace(column, kind="text"), options)
+    return replaced(texts, ("^0$", "false"), ("^1$", "true")) if column.label_type == "bool" else texts
 
 
-def of_stored(mode: Mode, labels: pa.Array, options: InputOptions) -> pa.Array:
+def _checked(texts: pa.Array, column: Mode, options: InputOptions) -> pa.Array:
+    """Spelled, and refused with `BadCell` where a mode's labels would be."""
+    cells.require_utf8(texts)
+    texts = spelled(texts, column, options)
+    if not (options.labels_as_written or column.as_hex):
+        cells.refuse_cut_ids(texts := cells.one_spelling(texts))
+    return texts
+
+
+def looked_up(lookup: Lookup, name: str, labels: pa.Array, column: Mode, options: InputOptions) -> pa.Array:
+    """`labels` are of that column. An empty text for each that the table lacks."""
+    reading = InputOptions(**{field: getattr(options, field) for field in _SPELLING})
+    listed, given = _table(lookup, name, replace(column, evidence=None), reading)
+    return given.take(pc.index_in(spelled(labels, column, options), listed, skip_nulls=True)).fill_null("")
+
+
+@functools.lru_cache(maxsize=16)
+def _table(lookup: Lookup, name: str, column: Mode, options: InputOptions) -> tuple[pa.Array, pa.Array]:
+    """Its labels and what they give, both read by the fit's rules."""
+    written, given = map(text_array, lookup.cells(name))
+    try:
+        given = _checked(given, column_with(given), options)
+    except cells.BadCell as bad:
+        raise InputError(f"--lookup {lookup.column}, column {name!r}: {bad}") from None
+    if (is_missing := cells.missing_cells(given, options, nan_is_empty=True)) is not None:
+        given = pc.if_else(as_arrow(is_missing), "", given)
+    listed = spelled(written, column, options)
+    firsts = pc.index_in(listed, listed, skip_nulls=True)
+    if (at := pc.index(pc.not_equal(given, given.take(firsts)), True).as_py()) >= 0:
+        one, other = written[firsts[at].as_py()].as_py(), written[at].as_py()
+        spellings = "" if one == other else f", one of them as {other!r}"
+        raise InputError(f"--lookup {lookup.column}: {one!r} has two different rows{spellings}; keep one")
+    return listed, given
+
+
+def of_stored(mode: Mode, labels: pa.Array, column: Mode, options: InputOptions) -> pa.Array:
     """What a looked-up mode has for each label of a dataset's column."""
     lookup = lookups.giving(mode.source, options.lookup)
     assert lookup
-    return looked_up(lookup, mode.source, labels, options)
+    return looked_up(lookup, mode.source, labels, column, options)
 
 
 def paired(first: tuple[Array, pa.Array], second: tuple[Array, pa.Array]) -> tuple[Array, pa.Array]:
-    """Takes and gives each row's code, and the labels by code."""
-    ends = [labels.cast(pa.string()) for _, labels in (first, second)]
+    """Takes and gives each row's code, and the labels by code. Those it takes are `spelled`."""
+    ends = [first[1], second[1]]
     for own in ends:
         if (at := pc.index(pc.match_substring(own, ARROW.strip()), True).as_py()) >= 0:
             raise InputError(
@@ -91,6 +127,12 @@ class _DerivedTable(ExtendedTable):
             for column in (each for each in columns if pa.types.is_temporal(own.types[each])):
                 advice = f"name a part, as in {name}:hour" if len(columns) > 1 else "--lookup takes labels"
                 raise InputError(f"{self.path}: column {column!r} has times; {advice}")
+        self._columns = {each: self._described(each) for columns in self.derived.values() for each in columns}
+
+    def _described(self, source: str) -> Mode:
+        kind = self._own.types[source]
+        sample = samples.first_rows(self._own, [source]) if is_bytes(kind) else None
+        return column_with(samples.filled(sample[source], self._options) if sample else pa.nulls(0, kind))
 
     def chunks(self, piece: int, names: Sequence[str], *, small: bool = False) -> Iterator[Chunk]:
         stored = dict.fromkeys(column for name in names for column in self.derived.get(name, [name]))
@@ -110,7 +152,8 @@ class _DerivedTable(ExtendedTable):
             return pa.nulls(len(is_empty), pa.string())
         coded = [self._coded(source, chunk, rows) for source in sources]
         if lookup := lookups.giving(name, options.lookup):
-            (codes, keys), labels = coded[0], looked_up(lookup, name, coded[0][1], options)
+            codes, keys = coded[0]
+            labels = looked_up(lookup, name, keys, self._columns[sources[0]], options)
             if (at := pc.index(labels, "").as_py()) >= 0:
                 place = chunk.place(int(rows[(codes == at).argmax()]))
                 raise InputError(f"{self.path}, {place}: {lookup.lacking(keys[at].as_py(), name)}")
@@ -121,13 +164,14 @@ class _DerivedTable(ExtendedTable):
         return pa.DictionaryArray.from_arrays(pa.array(indices, mask=is_empty), distinct.dictionary)
 
     def _coded(self, source: str, chunk: Chunk, rows: Array) -> tuple[Array, pa.Array]:
-        column = chunk.columns[source]
+        column, described = chunk.columns[source], self._columns[source]
+        filled = column if len(rows) == len(column) else column.take(as_arrow(rows))
         with self._placing(source, chunk, rows):
-            coded = cells.text_labels(column if len(rows) == len(column) else column.take(as_arrow(rows)))
+            coded = cells.text_labels(filled, hexadecimal=described.as_hex)
         coded = coded if pa.types.is_dictionary(coded.type) else coded.dictionary_encode()
         codes = as_numpy(coded.indices)
         with self._placing(source, chunk, rows, codes):
-            return codes, spelled(coded.dictionary, self._options)
+            return codes, _checked(coded.dictionary, described, self._options)
 
     @contextmanager
     def _placing(self, source: str, chunk: Chunk, rows: Array, codes: Array | None = None) -> Iterator[None]:

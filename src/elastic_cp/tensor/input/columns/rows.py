@@ -36,8 +36,9 @@ from elastic_cp.tensor.input.columns.timestamps import (
 from elastic_cp.tensor.input.formats.table import BATCH_ROWS, Chunk, Table
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling import filtered_users
+from elastic_cp.tensor.labelling.forms import halves
 from elastic_cp.tensor.labelling.labels import TRIAL_LABELS, coded_if_repeated
-from elastic_cp.tensor.labelling.numerals import OF_DATES, OF_MARKER, OF_THE_VALUE, of_key, signs_in
+from elastic_cp.tensor.labelling.numerals import OF_DATES, OF_MARKER, OF_THE_VALUE, of_half, of_key, signs_in
 from elastic_cp.tensor.labelling.spellings import (
     kinds_if_bare,
     tidied,
@@ -405,6 +406,11 @@ class _Rows:
             return Seen(numerals=frozenset(Numerals(name, style=style) for style in styles))
         if mode.kind != "text" or mode.time_part or mode.as_hex or self._options.exact_labels:
             return Seen()
+        if len(mode.derived_from) > 1:
+            ends = enumerate(halves(words_of(self._labels(mode)).cast(pa.string())))
+            return Seen(
+                numerals=frozenset(own for at, end in ends for own in signs_in(of_half(name, at), end))
+            )
         labels, (scanned, kinds) = self._labels(mode), self._bare.get(mode.source, (None, None))
         is_bare, kinds = scanned is not None, kinds if labels is scanned else None
         return Seen(numerals=signs_in(name, labels, is_bare=is_bare, kinds=kinds))

@@ -43,7 +43,7 @@ def kept(column: Mode, stored: pa.Array, schema: Schema, options: InputOptions) 
 
     def labels_of(mode: Mode | None, own: Filter | None = None) -> pa.Array | None:
         if mode and mode.derived_from == (column.source.lower(),):
-            return derived.of_stored(mode, stored, options)
+            return derived.of_stored(mode, stored, column, options)
         if mode is None or _column_of(mode) != _column_of(column):
             return None
         if not mode.time_part:

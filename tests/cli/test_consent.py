@@ -1,0 +1,41 @@
+"""`--allow-overlap` holds for the command that gives it."""
+
+import shutil
+
+import pyarrow.parquet as pq
+import pytest
+
+import elastic_cp
+from tests.cli.running import run, taps
+
+MODES = ["card", "station", "tapped_at:hour"]
+
+
+def test_later_commands_refuse_a_copied_file_until_they_are_told_themselves(cluster, tmp_path):
+    for week in (0, 1):
+        (tmp_path / f"week-{week}").mkdir()
+        pq.write_table(taps(week), path := tmp_path / f"week-{week}/taps.parquet")
+        shutil.copy(path, path.with_name("taps (1).parquet"))
+    options = {"modes": MODES, "allow_overlap": True, "cluster": cluster}
+    result, later = elastic_cp.fit(tmp_path / "week-0", 2, tmp_path / "fit", **options), tmp_path / "week-1"
+    assert elastic_cp.verify(result, tmp_path / "week-0").agrees
+    for ask in (
+        lambda **said: elastic_cp.expected(result, by=["station"], beside=later, **said),
+        lambda **said: elastic_cp.anomalies(result, later, by=["station"], **said),
+        lambda **said: elastic_cp.assign(result, later, summary=True, cluster=cluster, **said),
+    ):
+        with pytest.raises(elastic_cp.InputError, match="--allow-overlap"):
+            ask()
+        ask(allow_overlap=True)
+    run(
+        "expected",
+        result.path,
+        "--by",
+        "station",
+        "--beside",
+        later,
+        "--allow-overlap",
+        "--out",
+        tmp_path / "sums.parquet",
+    )
+    assert sum(pq.read_table(tmp_path / "sums.parquet")["observed"].to_pylist()) == 2 * len(taps(1))
