@@ -6,4 +6,6 @@
 
 **The fix.** `LeaderLink` follows only a lease of this release's format. The client then goes to the ledger, and is told to upgrade the machines.
 
+**What failed.** The first form asked the registry for the format after a race of two reads. If another caller's read had won, that registry had read nothing, and a sound leader was passed over once. `test_a_job_that_the_ledger_lost_while_no_node_ran_is_missed[1]` showed it. I first took that for the known gap in noticing a ledger that went back.
+
 **Test.** `test_a_new_client_writes_nothing_that_an_earlier_leader_cannot_read[94699a4e]`
