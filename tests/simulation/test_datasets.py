@@ -215,8 +215,8 @@ def test_a_file_that_is_saved_in_one_zone(plant):
 
 def test_a_change_that_is_confirmed_without_its_commit(plant):
     @plant(claims, "commit")
-    async def skipped(*_):
-        pass
+    async def only_the_job(_, view, claimed, new, changed):
+        await view.writer.write(lambda job: claims.confirmed(view.writer, claimed.name, changed, job))
 
     assert_caught("D1: .* is confirmed, and version 1 lacks its change")
 

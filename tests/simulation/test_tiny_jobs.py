@@ -4,8 +4,10 @@ import asyncio
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from elastic_cp.protocol.core import placement
+from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.epochs import allocation, deferral
 from tests.simulation import counting, users
 from tests.simulation.__main__ import run_seed
@@ -138,3 +140,12 @@ def test_among_many_a_small_job_avoids_machines_that_have_been_slower(nodes_a_sp
 
     (world := tiny_world(12)).limits.append((placement, "NODES_A_SPARE", nodes_a_spare))
     play(story, world)
+
+
+def test_a_deferred_change_is_made_once_and_not_lost_after_a_write_that_landed_unanswered():
+    stored, own = JobRecord(id="job", submitted_at=0, spec=None), deferral.Deferral()
+    known = own.add(stored, lambda record: replace(record, state="loading", rereads=record.rereads + 1))
+    stored = replace(own.applied(stored, "unanswered"), writes=("unanswered",))
+    own.add(known, lambda record: replace(record, state="running"))
+    written = own.applied(stored, "next")
+    assert (written.state, written.rereads) == ("running", 1)

@@ -102,6 +102,8 @@ class ChangeChecker:
 
     def _committed(self, record):
         job, world = record.changes[-1].job, self._world
+        if world.records[job].ended:
+            world.complain(f"D1: job {job} has made a version after it ended")
         if job in self._made:
             world.complain(f"D1: job {job} has made two versions")
         if self._feed.bad_file in self._change_of(job).inputs:
@@ -121,6 +123,8 @@ class ChangeChecker:
             self._submitted[job.id] = job.spec, self._submitted[job.id][1]
         if job.state == "failed":
             self._check_failure(job)
+        if job.id in self._made and job.state == "cancelled" and "already" not in (job.reason or ""):
+            self._world.complain(f"D1: job {job.id} has made a version, and says only that it was cancelled")
         if job.spec.add and job.manifests and not job.is_added:
             self._world.complain(f"D1: refresh {job.id} has a result, and its add is not confirmed")
         if job.is_added and job.layout and self._loaded[job.id] != self.versions[job.layout.dataset.version]:

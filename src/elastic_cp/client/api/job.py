@@ -265,7 +265,7 @@ def _is_trace(path: Path) -> bool:
 
 def _outcome(status: Status) -> Status:
     if status.state == "cancelled":
-        raise JobFailed(f"job {status.job} was cancelled")
+        raise JobFailed(f"job {status.job} was cancelled" + f", but {status.reason}" * bool(status.reason))
     if status.state == "failed":
         raise (
             InputError(status.reason)

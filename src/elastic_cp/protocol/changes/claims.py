@@ -2,6 +2,7 @@
 
 import asyncio
 from datetime import timedelta
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -70,16 +71,11 @@ def without_room(change: Change, reason: str) -> str:
     return text
 
 
-def committed(dataset: DatasetRecord, job: str) -> Changed | None:
-    return next((each for each in dataset.changes if each.job == job), None)
-
-
 async def claim(view: View, name: str) -> DatasetRecord:
-    """Unless the job's change is committed already."""
     earlier = await view.cluster.registry.dataset(name)
     if await change_ahead(view.cluster.registry, view.writer.record):
         raise Recover
-    if earlier and not committed(earlier, view.epoch.job):
+    if earlier:
         await later_versions.require_none(view, earlier)
     may_follow = {view.epoch.job, earlier and earlier.claimed_by and earlier.claimed_by.job}
 
@@ -87,8 +83,6 @@ async def claim(view: View, name: str) -> DatasetRecord:
         holder = dataset.claimed_by
         if holder and holder.job == view.epoch.job and holder.number > view.epoch.number:
             raise Superseded
-        if committed(dataset, view.epoch.job):
-            return dataset
         if view.writer.record.dataset_life not in (None, str(dataset.deleted_in)):
             raise InputError(f"dataset {name} is unchanged, since the one that was meant has been deleted")
         if holder and holder.job not in may_follow:  # Another job has claimed it since that look.
@@ -145,9 +139,22 @@ async def commit(
             replace(own, tile_files=held.tile_files, lost_files=held.lost_files, changes=changes)
         )
 
-    # A job that was cancelled or taken over learns it by this write.
-    await view.writer.write(replace)
-    await view.cluster.registry.update_dataset(claimed.name, change)
+    await view.writer.write(partial(confirmed, view.writer, claimed.name, changed), (claimed.name, change))
+
+
+def confirmed(writer: JobWriter, name: str, changed: Changed, record: JobRecord) -> JobRecord:
+    """The job ends with that, unless it has yet to fit, or to leave an erasure's receipts."""
+    if changed.dry_run:
+        record = writer.noted(record, f"dataset {name} is unchanged after a dry run")
+    else:
+        record = writer.noted(
+            record, f"dataset {name} has {changed.rows:,} rows in version {changed.version}"
+        )
+    record, change = replace(record, changed=changed, is_committed=not changed.dry_run), record.change
+    if record.is_added:
+        return replace(record, uploads=())
+    goes_on = change and change.erases and not changed.dry_run
+    return record if goes_on else replace(record, state="converged", reason=None)
 
 
 def _changed_by(record: JobRecord) -> str | None:

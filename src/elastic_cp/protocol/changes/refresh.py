@@ -9,15 +9,16 @@ It first writes that version, as any add does. It then fits it, as a rule in the
 """
 
 import asyncio
+from functools import partial
 from typing import Never
 
 from msgspec.structs import replace
 
 from elastic_cp.protocol.changes import claims
-from elastic_cp.protocol.changes.change_epoch import Changing, outcome
+from elastic_cp.protocol.changes.change_epoch import Changing
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.records import Inputs, JobRecord, Spec
+from elastic_cp.protocol.core.records import Inputs, Spec
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs.uncommitted import Uncommitted
@@ -39,13 +40,10 @@ class Refresh:
         record = self._writer.record
         return bool(record.spec and record.spec.add and not (record.is_added or self._writer.uncommitted))
 
-    async def take_over(self, view: View) -> None:
+    async def take_over(self) -> None:
         """An earlier coordinator may have left a fit of a version that it had yet to commit."""
-        if self.is_adding and (pin := self._writer.record.pin):
-            dataset = await claims.claim(view, pin.dataset)  # Its commit can then no longer land.
-            if not (changed := claims.committed(dataset, view.epoch.job)):
-                await self._begin_again("its coordinator was lost")
-            await self._confirm(dataset, changed)
+        if self.is_adding and self._writer.record.pin:
+            await self._begin_again("its coordinator was lost")
 
     async def add(self, view: View, changing: Changing, fit: Spec) -> Inputs:
         """Writes the next version, and returns its fit's inputs. They are yet to be fixed and located."""
@@ -54,7 +52,7 @@ class Refresh:
         defers = writer.record.run == 0 and not fit.options.where
         dataset, changed = await changing.next_version(defers=defers)
         if dataset is claimed:
-            await self._confirm(dataset, changed)
+            await writer.write(partial(claims.confirmed, writer, dataset.name, changed))
         else:
             names = (own.file.name for own in dataset.tile_files if defers)
             new = {name: view.inventory.of(name) for name in names if name.startswith(claimed.claim_folder)}
@@ -83,7 +81,6 @@ class Refresh:
             await first(self._commit(view, claimed, dataset, changed), until_one_is_lost())
         except (Recover, Refused) as error:
             await self._begin_again(str(error) or "its claim or its copies were lost")
-        await self._confirm(dataset, changed)
         await asyncio.Future()
 
     async def _commit(self, view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
@@ -96,18 +93,8 @@ class Refresh:
         own.saved.set()
         await claims.await_third_copies(view, claimed.claim_folder)
         await claims.commit(view, claimed, new.with_holders(saved), changed, own.loaded)
-
-    async def _confirm(self, dataset: DatasetRecord, changed: Changed) -> None:
-        writer = self._writer
-
-        def confirmed(record: JobRecord) -> JobRecord:
-            record = replace(record, is_added=True, changed=changed, uploads=())
-            return writer.noted(record, outcome(dataset, changed))
-
-        await writer.write(confirmed)
-        if own := writer.uncommitted:
-            writer.uncommitted = None
-            own.confirmed.set()
+        self._writer.uncommitted = None
+        own.confirmed.set()
 
     async def _begin_again(self, why: str) -> Never:
         text = f"beginning again, since {why} before the add was confirmed"

@@ -8,6 +8,8 @@ from elastic_cp.protocol.core.records import KEPT_VERSIONS
 
 VALUE_BYTES = 10_000_000
 """Some releases of etcd cannot replay a write of over 10 MiB, and so would never start again."""
+TRANSACTION_BYTES = 10_400_000
+"""A dataset's record is committed with its job's."""
 SUBMITTED_BYTES = 1_500_000
 """For what the user gives: the paths, and the uploaded files."""
 MOST_OWNERS = 4096

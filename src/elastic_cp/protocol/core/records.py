@@ -361,8 +361,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """If its input is a dataset."""
     changed: Changed | None = None
     """What it did to a dataset, once it has succeeded."""
-    is_added: bool = False
-    """Of a refresh: its add is confirmed."""
+    is_committed: bool = msgspec.field(default=False, name="is_added")
+    """Its change has taken effect. That is written in one transaction with the dataset's new version."""
     dataset_life: str | None = None
     """Of a change: which dataset of that name it means. See `Control.dataset_life`."""
     run: int = 0
@@ -426,6 +426,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def known_folders(self) -> tuple[str, ...]:
         return self.spec.known_folders if self.spec else ()
+
+    @property
+    def is_added(self) -> bool:
+        """Whether it is a refresh whose add is confirmed."""
+        return self.is_committed and bool(self.spec and self.spec.add)
 
     @property
     def change(self) -> Change | None:

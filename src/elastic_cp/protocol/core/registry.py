@@ -43,6 +43,8 @@ Explain: TypeAlias = Callable[[], Awaitable[list[str]]]
 """Gives lines on why the ledger is unavailable."""
 OnStall: TypeAlias = Callable[[str], None]
 """Is told the reason, every second for as long as the stall lasts."""
+DatasetChange: TypeAlias = tuple[str, Callable[[DatasetRecord], DatasetRecord]]
+"""With its name."""
 
 FORMAT = 6
 LEASE_KEY = "seat"
@@ -405,8 +407,9 @@ class Registry:
         change: Callable[[JobRecord], JobRecord],
         token: str | None = None,
         ticket: Ticket | None = None,
+        dataset: DatasetChange | None = None,
     ) -> JobRecord:
-        """Applies `change` to the current record once for the token. If it raises, nothing is written."""
+        """Applies `change`, and any of a dataset, once for the token. If one raises, nothing is written."""
 
         def bare(record: JobRecord) -> JobRecord:
             new = change(record)
@@ -423,6 +426,9 @@ class Registry:
                 await draft.require(ticket)
                 if ticket and ticket.spends:
                     await draft.put_stub(ticket, Stub(ticket.attempt, job, True))
+                if dataset:
+                    found = await draft.read(own := f"datasets/{dataset[0]}", DatasetRecord)
+                    draft.values[own] = _applied_once(dataset[1])(found or DatasetRecord.unused(dataset[0]))
                 draft.values[key] = record = new
             return record
 
@@ -736,7 +742,9 @@ class Registry:
 
     async def _commit(self, draft: _Draft, pending: _Write) -> bool:
         values = {key: None if value is None else _bounded(value) for key, value in draft.values.items()}
-        pending.sending_s = sum(len(value or b"") for value in values.values()) / SLOWEST_BYTES_A_SECOND
+        if (size := sum(len(value or b"") for value in values.values())) > bounds.TRANSACTION_BYTES:
+            raise InputError("the dataset is unchanged, since its record has too many files; drop old weeks")
+        pending.sending_s = size / SLOWEST_BYTES_A_SECOND
         if any(key.startswith(MIRRORED) for key in values):
             if self._mirror is None:
                 return bool(await self._ledger.commit(draft.expected, values | {HEAD: _new_head()}))

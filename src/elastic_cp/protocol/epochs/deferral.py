@@ -5,7 +5,10 @@ while its coordinator keeps the layout and the states to itself, and saves neith
 If the leader is lost meanwhile, the next one finds a job that has only just begun.
 """
 
+import functools
 import math
+from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -16,12 +19,18 @@ UNSAVED_S = 3.0
 """Ten times what it takes to save all the stages, on a slow disk."""
 
 
+class _Deferred(NamedTuple):
+    change: Callable[[JobRecord], JobRecord]
+    events: list[Event]
+    """Its own, with the times at which they happened."""
+    tokens: set[str]
+    """Of the writes that have carried it. One that got no answer may have landed."""
+
+
 class Deferral:
     def __init__(self) -> None:
         self._until = -math.inf
-        self._fields: dict[str, tuple[object, object]] = {}
-        """By name, the value in the ledger and the new one."""
-        self._events: list[Event] = []
+        self._deferred: list[_Deferred] = []
 
     def begin(self) -> None:
         self._until = now() + UNSAVED_S
@@ -35,25 +44,24 @@ class Deferral:
 
     @property
     def is_overdue(self) -> bool:
-        return bool(self._fields or self._events) and not self.lasts
+        return bool(self._deferred) and not self.lasts
 
-    def add(self, old: JobRecord, new: JobRecord) -> JobRecord:
-        """Notes how they differ, and returns the new one."""
-        self._events += (event for event in new.events if event not in old.events)
-        for name in JobRecord.__struct_fields__:
-            if name != "events" and getattr(new, name) is not getattr(old, name):
-                stored = self._fields[name][0] if name in self._fields else getattr(old, name)
-                self._fields[name] = stored, getattr(new, name)
+    def add(self, old: JobRecord, change: Callable[[JobRecord], JobRecord]) -> JobRecord:
+        """Returns the changed record."""
+        new = change(old)
+        self._deferred.append(_Deferred(change, [own for own in new.events if own not in old.events], set()))
         return new
 
-    def applied(self, record: JobRecord) -> JobRecord:
-        """The ledger's record with the changes. It has them already if an unanswered write has landed."""
-        due = {name: new for name, (old, new) in self._fields.items() if getattr(record, name) == old}
-        for event in self._events:
-            record = record if event in record.events else record.with_event(event)
-        return replace(record, **due)
+    def applied(self, record: JobRecord, token: str) -> JobRecord:
+        """The ledger's record with the changes that it lacks, for the write with this token."""
+        for change, events, tokens in self._deferred:
+            tokens.add(token)
+            if tokens.isdisjoint(record.writes):
+                changed = replace(change(record), events=record.events)
+                record = functools.reduce(JobRecord.with_event, events, changed)
+        return record
 
     def clear(self) -> list[Event]:
         """Once they are written. Returns their events."""
-        events, self._fields, self._events = self._events, {}, []
-        return events
+        written, self._deferred = self._deferred, []
+        return [event for each in written for event in each.events]

@@ -24,7 +24,7 @@ from elastic_cp.protocol.core.peers import Peers, ask
 from elastic_cp.protocol.core.ports import Epoch, Host, Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Event, Found, JobRecord, Phase, Spec, State
 from elastic_cp.protocol.core.refusals import encodable
-from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry, follows
+from elastic_cp.protocol.core.registry import STALLED_AFTER_S, DatasetChange, Registry, follows, new_token
 from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import Signal, beside, both, every, now
 from elastic_cp.protocol.core.timeline import span
@@ -213,18 +213,21 @@ class JobWriter:
     async def defer(self, change: Callable[[JobRecord], JobRecord]) -> None:
         """Changes `record` now, and the ledger with the next write. A new leader may never learn of it."""
         async with self._writing:
-            self._claim.record = self.deferral.add(self.record, change(self.record))
+            self._claim.record = self.deferral.add(self.record, change)
 
     async def write_soon(self, change: Callable[[JobRecord], JobRecord]) -> None:
         """For a change whose loss costs only the work since the last write."""
         await (self.defer if self.deferral.lasts else self.write)(change)
 
-    async def write(self, change: Callable[[JobRecord], JobRecord]) -> None:
+    async def write(
+        self, change: Callable[[JobRecord], JobRecord], dataset: DatasetChange | None = None
+    ) -> None:
+        """A `dataset` changes in the same transaction."""
         async with self._writing:
             self._book()
             mine, seconds, phases = self.record, self._pending(), self._unwritten
             self._unbooked.clear()
-            self._unwritten, ends = [], False
+            self._unwritten, ends, token = [], False, new_token()
 
             def fenced(record: JobRecord) -> JobRecord:
                 nonlocal ends
@@ -232,14 +235,14 @@ class JobWriter:
                     raise Superseded
                 if not follows(record, mine):  # The ledger has gone back, and the leader has yet to notice.
                     raise Superseded
-                record = functools.reduce(JobRecord.with_phase, phases, self.deferral.applied(record))
+                record = functools.reduce(JobRecord.with_phase, phases, self.deferral.applied(record, token))
                 record = change(self._with_time(record, seconds))
                 ends = record.ended
                 return record
 
             self._undecided = True
             with span("write to the ledger"), self._waiting_for_the_ledger():
-                written = await self._cluster.registry.update_job(mine.id, fenced)
+                written = await self._cluster.registry.update_job(mine.id, fenced, token, dataset=dataset)
             # A write that landed unanswered is read back later, by when another may have followed it.
             taken_over = (written.term, written.run) != (self._cluster.term, mine.run)
             if (

@@ -84,7 +84,7 @@ class Attempt:
         await self._let_the_lead_go()
         await self.view.open()
         await job_lists.load(self.view)
-        await self._refresh.take_over(self.view)
+        await self._refresh.take_over()
         self._spec = self.view.spec
         if self._refresh.is_adding and self._spec.add:
             self.view.spec = self._spec.add

@@ -18,7 +18,11 @@ class Cancel(msgspec.Struct, frozen=True, tag=True):
     def apply(self, record: JobRecord) -> JobRecord:
         if record.ended or record.restarts != self.restarts:
             return record
-        return record.given_up("cancelled", None).with_event(Event(self.time, "note", "cancelled"))
+        reason = None
+        if record.is_committed and record.changed:
+            reason = f"it had already changed its dataset, in version {record.changed.version}"
+        text = f"cancelled: {reason}" if reason else "cancelled"
+        return record.given_up("cancelled", reason).with_event(Event(self.time, "note", text))
 
 
 class Restart(msgspec.Struct, frozen=True, tag=True):

@@ -31,8 +31,7 @@ async def submit_if_due(
     note: str,
     purpose: str,
 ) -> None:
-    time, committed = cluster.host.wall_clock(), {each.job for each in record.changes}
-    tried = [job for job in tried if job.id not in committed]
+    time = cluster.host.wall_clock()
     if not all(job.ended for job in tried):
         return
     if tried and abs(time - tried[-1].submitted_at) < min(FIRST_RETRY_S * len(tried) ** 2, RAREST_RETRY_S):
