@@ -66,7 +66,11 @@ def test_a_stripped_copy_has_one_public_mode_in_each_table(chain, tmp_path):
     for whose, taps in (("own", with_rare(1)), ("earlier", with_rare(0))):
         tables = {tuple(own.columns[1:-2]): own for own in sums_in(copy, whose)}
         assert {("%day", "station"), ("%day", "fare")} <= tables.keys() and max(map(len, tables)) == 2
-        assert by_day(tables["%day", "station"], "station") == counted(taps[taps.station != RARE], "station")
+        sizes = taps[taps.station != RARE].station.value_counts()
+        covers = set(sizes.index) - set(tables["%day", "station"].station)  # Or the rest would be RARE's.
+        assert 0 < sizes[list(covers)].sum() < sizes.sum() / 5
+        shown = taps[~taps.station.isin([RARE, *covers])]
+        assert by_day(tables["%day", "station"], "station") == counted(shown, "station")
     assert all("fare" not in own for own in sums_in(chain[1].strip(tmp_path / "less", omit="fare")))
     assert not sums_in(chain[1].strip(tmp_path / "undated", omit="hour-of-week"))
 

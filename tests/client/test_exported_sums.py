@@ -28,7 +28,10 @@ def fetch_sums(monkeypatch):
     monkeypatch.setattr(exported_sums, "files_of", lambda _: range(FILES))
     layout = SimpleNamespace(dictionaries=None, grid=SimpleNamespace(counts=(FILES, 1)))
     record = SimpleNamespace(id="job", spec=True, layout=layout, warm_start=None)
-    summary, patience = SimpleNamespace(warm_start=None, unknown_in=None), SimpleNamespace(moved=lambda: None)
+    summary, patience = (
+        SimpleNamespace(warm_start=None, unknown_in=None, rider_modes=[]),
+        SimpleNamespace(moved=lambda: None),
+    )
     return lambda: exported_sums.fetched_sums(None, record, summary, patience)
 
 

@@ -7,6 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError
+from elastic_cp.client.results.privacy import has_long_number
 from elastic_cp.client.results.summary import Origin
 from tests.client.handmade import even_matrices, labels_in, write_result
 from tests.client.test_report import Page, numbered
@@ -93,3 +94,8 @@ def test_the_dates_of_a_hidden_mode_are_not_given_as_the_period(tmp_path, dated_
     )
     assert "1961" not in shared(result, tmp_path)
     assert "1961-01-20" in shared(result, tmp_path, public="start_date")
+
+
+def test_an_address_is_a_long_number():
+    assert all(map(has_long_number, ["2001:db8::1:a", "[fe80::1]", "ab:cd:ef:1a:2b:3c", "AB-CD-EF-1A-2B-3C"]))
+    assert not any(map(has_long_number, ["de:081:61", "Bank::East", "08:15", "Cafe: Bede", "A-B-C"]))

@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 
 import elastic_cp
 from elastic_cp import ElasticError, Forbidden, InputError
-from elastic_cp.gateway.privacy import masked
+from elastic_cp.gateway.masking import masked
 from tests.cli.running import TAP_MODES
 from tests.gateway.site import CARD, COLUMNS, LONELY_STATION, text_under, unpacked, week
 
@@ -170,11 +170,52 @@ def test_no_filter_may_leave_out_only_a_few_riders(site):
         {"where": {"station": others}},
         {"where": ["tapped_at:weekday=mon..fri", f"station!={LONELY_STATION}"]},
         {"where": "zone=near", "lookup": {"station": table}},
+        {"where": [f"station!={LONELY_STATION}"] * 2},
+        {"where": ["zone=near", f"station!={LONELY_STATION}"], "lookup": {"station": table}},
     ):
         with pytest.raises(Forbidden, match="leaves out fewer than 10 riders"):
             site.of("analyst").submit("dataset:taps", 1, modes=TAP_MODES, **options)
     for where in ("station!=Mill Lane", {"station": stations}):
         site.of("analyst").submit("dataset:taps", 1, modes=TAP_MODES, where=where).wait()
+
+
+def test_a_filter_that_a_warm_start_hands_on_is_judged_for_the_new_period(site):
+    crowded = week(1).set_column(1, "station", [[LONELY_STATION] * 40 + week(1)["station"].to_pylist()[40:]])
+    site.cluster.dataset("fair").add(pa.concat_tables([week(0), crowded]), modes=COLUMNS, no_key=True)
+    fit = partial(elastic_cp.fit, "dataset:fair", cluster=site.of("analyst"))
+    earlier = fit(2, modes=TAP_MODES, where=f"station!={LONELY_STATION}", since="2025-03-10")
+    with pytest.raises(Forbidden, match="leaves out fewer than 10 riders"):
+        fit(warm_start=earlier, until="2025-03-09")
+
+
+def test_an_operators_filter_of_a_card_stops_no_question_and_is_not_told(site, tmp_path):
+    (job := site.cluster.submit("dataset:taps", 2, modes=TAP_MODES, where="card!=C000200")).wait()
+    on = {"cluster": site.of("analyst"), **LAST_WEEK}
+    result = on["cluster"].job(job.id).export(tmp_path / "result")
+    assert elastic_cp.score(result, "dataset:taps", **on).fit > 0
+
+
+def test_a_listing_shows_a_filters_labels_only_if_many_riders_use_them(site):
+    own = {
+        "modes": TAP_MODES,
+        "public": ["station"],
+        "where": [f"station=Zoo,{LONELY_STATION}", "fare=single"],
+    }
+    (job := site.cluster.submit("dataset:taps", 1, **own)).wait()
+    (listed,) = (each for each in site.of("viewer").jobs() if each.job == job.id)
+    assert listed.filters == ("station=...", "fare=single")
+
+
+def test_an_analyst_can_question_a_fit_that_has_a_lookup(site):
+    stations = week(0)["station"].unique().to_pylist()
+    lookup = {"station": {"station": stations, "zone": [own[0] for own in stations]}}
+    on, first = {"cluster": site.of("analyst")}, {"lookup": lookup, "until": "2025-03-23"}
+    zones = elastic_cp.fit("dataset:taps", 3, modes=["card", "zone", "tapped_at:hour"], **first, **on)
+    assert elastic_cp.score(zones, "dataset:taps", until="2025-03-23", **on).fit == pytest.approx(
+        zones.fit, abs=0.01
+    )
+    some = elastic_cp.fit("dataset:taps", 3, modes=TAP_MODES, where="zone=M,N,E,B", **first, **on)
+    assert len(elastic_cp.changes(some, "dataset:taps", by="station", **on)) == 4
 
 
 def test_ordinary_filters_and_dates_are_open(site):
@@ -222,6 +263,12 @@ def test_sizes_and_names_go_by_the_numbers_of_the_stripped_result(site):
     assert sum(elastic_cp.assign(result, "dataset:taps", summary=True, **on)["riders"].to_pylist()) > 700
     named = elastic_cp.fit("dataset:staffed", warm_start=result, names={"c1": "Ours"}, **on)
     assert named.summary.component_names == ["", "Ours", ""]
+    own = elastic_cp.fit(week(1), warm_start=result, names={"c1": "Ours"}, **on)
+    assert own.summary.component_names == ["", "Ours", ""]
+    score = elastic_cp.score(result, "dataset:staffed", **on)
+    assert score.fit == pytest.approx(result.fit, abs=0.01) and len(score.weights) == 3
+    with pytest.raises(InputError, match="lacks the components"):
+        elastic_cp.score(result, week(1), **on)
 
 
 @pytest.mark.parametrize("dated_by", [None, "tapped_at"])
@@ -363,6 +410,11 @@ def test_an_analysts_own_mistakes_are_explained(site):
     assert "no column is named 'crd'; it has card, station" in refusal(modes=["crd", "station"])
     assert "--closed 2025-03-01..2025-03-02" in refusal(since="2025-03-01", until="2025-03-09")
     assert "no row has the fare" in refusal(where="fare=pas")
+
+
+def test_an_unquoted_label_is_masked_unless_the_reader_knows_it():
+    text = "it was fitted with --where station=Mill Lane,Hermit Hill,wilhelmina, which keeps 12% of the input"
+    assert masked(text, ["Mill Lane"]) == text.replace("Hermit Hill,wilhelmina", "... ...,...")
 
 
 @settings(derandomize=True, deadline=None)

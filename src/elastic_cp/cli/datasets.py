@@ -140,7 +140,7 @@ def list_all(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         answer_json(states)
         return
     rows = [
-        (each.name, each.version, f"{each.rows:,}", size(each.copies.bytes), each.copies.fewest)
+        (each.name, each.version, _rows(each.rows), size(each.copies.bytes), each.copies.fewest)
         for each in states
     ]
     answer_table(("DATASET", "VERSION", "ROWS", "SIZE", "COPIES"), rows)
@@ -155,7 +155,7 @@ def show(name: Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
         return
     lines = {
         "version": facts.version,
-        "rows": f"{facts.rows:,}",
+        "rows": _rows(facts.rows),
         "dates": " to ".join(map(str, facts.dates)),
         "dated by": facts.dated_by,
         "dropped before": facts.dropped_before,
@@ -172,6 +172,10 @@ def show(name: Name, cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     if facts.rows_by_day:
         answer("")
         answer_table(("DAY", "ROWS"), [(day, f"{rows:,}") for day, rows in facts.rows_by_day.items()])
+
+
+def _rows(count: int | None) -> str:
+    return "(withheld)" if count is None else f"{count:,}"
 
 
 def _notes(facts: "DatasetFacts") -> Iterator[str]:
@@ -308,7 +312,7 @@ def delete(
     with showing_stalls(cluster) as connected:
         dataset = connected.dataset(name)
         if not yes and _is_at_a_terminal():
-            _ask(f"Delete dataset {name}, with its {dataset.show().rows:,} rows, for good?")
+            _ask(f"Delete dataset {name}, with its {_rows(dataset.show().rows)} rows, for good?")
         dataset.delete()
     answer(f"dataset {name}: deleted")
 

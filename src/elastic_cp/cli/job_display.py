@@ -65,6 +65,8 @@ def tensor_lines(status: Status) -> list[str]:
 
 
 def change_line(dataset: str | None, changed: Mapping[str, int]) -> str:
+    if not changed:
+        return f"dataset {dataset}: done; the counts are withheld"
     done = ", ".join(f"{text} {changed[name]:,}" for name, text in _CHANGES.items() if changed[name])
     if changed["dry_run"]:
         days = f", of {changed['days_dropped']:,} days," * bool(changed["days_dropped"])

@@ -98,7 +98,8 @@ def _show_cluster(
     for each in active:
         answer("\n  ".join([f"job {each.job}: {status_line(each)}", *_about(each)]))
     for own in datasets:
-        answer(f"dataset {own.name}: version {own.version}, {own.rows:,} rows, {own.copies.fewest} copies")
+        rows = "" if own.rows is None else f" {own.rows:,} rows,"
+        answer(f"dataset {own.name}: version {own.version},{rows} {own.copies.fewest} copies")
     for note in notes:
         answer(f"note: {note}")
     if one_host:

@@ -169,7 +169,7 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
         if not is_one_line(values.get(name) or ""):
             raise InputError(f"--{name} takes one line of up to {LONGEST_NAME} characters")
     for pair in (own for own in values.get("modes") or () if "+" in own and ":" not in own):
-        from elastic_cp.client.results.privacy import are_riders  # It imports Arrow.
+        from elastic_cp.tensor.labelling.riders import are_riders  # It imports Arrow.
 
         if any(map(are_riders, pair.split("+"))):
             raise InputError(f"--modes {pair}: no erasure finds a rider within a pair, so give two modes")

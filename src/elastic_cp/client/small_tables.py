@@ -9,7 +9,6 @@ import msgspec
 import pyarrow as pa
 
 from elastic_cp import objects
-from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.tables import as_table
 from elastic_cp.client.wording import LONGEST_NAME, is_one_line
 from elastic_cp.errors import InputError
@@ -18,6 +17,7 @@ from elastic_cp.tensor.input.columns.cells import BadCell, empty_cells, holds_ha
 from elastic_cp.tensor.input.formats import open_table
 from elastic_cp.tensor.input.formats.delimited import is_unnamed
 from elastic_cp.tensor.input.lookups import MOST_ROWS, Lookup
+from elastic_cp.tensor.labelling.riders import are_riders
 from elastic_cp.tensor.source import InputOptions
 
 

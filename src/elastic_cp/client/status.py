@@ -53,10 +53,14 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     modes: tuple[str, ...] | None = None
     filters: tuple[str, ...] = ()
     """Each `--where` and `--leave-out`. Only `Cluster.jobs` gives labels, and only those that name nobody."""
+    common_filters: tuple[int, ...] = ()
+    """Among those, the ones whose labels many riders use."""
     since: date | None = None
     until: date | None = None
     """The period, as far as it was named."""
     value: str | None = None
+    withheld: str | None = None
+    """Why a gateway keeps its figures from tokens that see no private labels, if it does."""
     shape: tuple[int, ...] | None = None
     nnz: int | None = None
     repeats: int | None = None

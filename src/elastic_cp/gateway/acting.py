@@ -13,7 +13,6 @@ from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.options import parse_age
 from elastic_cp.errors import InputError
 from elastic_cp.gateway.headcounts import Headcounts
-from elastic_cp.gateway.privacy import counts_riders
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_ended
 from elastic_cp.protocol.core.datasets import named_by
@@ -44,9 +43,10 @@ class _ActingControl(Control):
 
     async def submit(self, spec: Spec, uploads: Sequence[InputFile] = (), *more: Any, **named: Any) -> str:
         if not self._token.sees_labels and (dataset := named_by(spec.inputs)):
-            if self.is_asking or not any(map(counts_riders, spec.options.modes or ())):
-                await self.counts.require_many(dataset, spec.options)
-            await self.counts.require_broad_filters(dataset, spec.options)
+            patience_s = self._stall_timeout_s
+            await self.counts.require(
+                dataset, spec.options, is_fit=not self.is_asking, stall_timeout_s=patience_s
+            )
         files = [replace(file, path=file.path.removeprefix(self._uploads)) for file in uploads]
         assert self.ticket, "a call that makes a job belongs in wire.TICKETED"
         try:
@@ -91,12 +91,11 @@ class ActingCluster(Cluster):
     def note_question(self) -> None:
         self._control.is_asking = True
 
-    def require_many_riders(self, dataset: str, options: InputOptions) -> None:
-        self._run(self._control.counts.require_many(dataset, options))
-
     def query(self, paths: list[str], options: InputOptions, *more: Any, **named: Any) -> Any:
         if not self._token.sees_labels and (dataset := named_by(tuple(paths))):
-            self.require_many_riders(dataset, self._with_zone_rules(self._control, options, dataset))
+            self._run(
+                self._control.counts.require(dataset, self._with_zone_rules(self._control, options, dataset))
+            )
         return super().query(paths, options, *more, **named)
 
     def note_table(self) -> None:

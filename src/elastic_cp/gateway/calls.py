@@ -10,7 +10,7 @@ import shutil
 import time
 import traceback
 import warnings
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from pathlib import Path
@@ -29,6 +29,7 @@ from elastic_cp.gateway.gate import MOST_CALLS, Audit, Gate, SignedOut, Throttle
 from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.gateway.privacy import words_in
 from elastic_cp.gateway.session import Session
+from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import PREFIX
 from elastic_cp.protocol.core.tokens import Token
 
@@ -87,6 +88,9 @@ class Calls:
         self._threads = ThreadPoolExecutor(MOST_CALLS, "call")
         self._work_in: dict[Path, Future[Any]] = {}
         self._uploading_bytes = 0
+
+    def shown_datasets(self, datasets: Sequence[DatasetState]) -> list[DatasetState]:
+        return self._cluster._run(self._counts.shown(datasets))
 
     async def answer(self, request: web.Request) -> web.StreamResponse:
         name, response = request.match_info["name"], web.StreamResponse()

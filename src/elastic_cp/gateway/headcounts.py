@@ -1,32 +1,46 @@
-"""Counts the riders behind a question of a dataset, for tokens that see no private labels.
+"""Counts the riders behind a question of a dataset, before it is put for a token that sees no private labels.
 
 Rules:
-- The rows that are read must be those of `LEAST_RIDERS`.
-- The rows that one filter alone leaves out must be nobody's, or a `HANDFUL` of riders'. Otherwise the same
-  question without that filter would differ by their trips.
+- The rows that are read must be those of `LEAST_RIDERS`. A fit's own load counts them again, for its result.
+- The rows that filters leave out must be nobody's, or a `HANDFUL` of riders'. Otherwise the same question
+  without those filters would differ by their trips. That holds for each filter, each column's, and all.
 
 Two questions that each pass can still differ by one rider. Only noise in every answer would prevent that.
 """
 
 import asyncio
-from collections.abc import Hashable
+import contextlib
+import math
+from collections.abc import Hashable, Iterator, Sequence
 from functools import partial
+from typing import Never
 
 import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from elastic_cp.gateway.privacy import LEAST_RIDERS, counts_riders
+from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError, Stalled
 from elastic_cp.gateway.rules import needs_labels
+from elastic_cp.gateway.withholding import State, without_rows
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.datasets import dataset_record
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core.datasets import PREFIX
+from elastic_cp.protocol.core.headcount import FEW, UNCOUNTED, has_unstored_riders
+from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.query.census import count_labels
 from elastic_cp.protocol.query.scheduler import run_query
+from elastic_cp.protocol.windows.versions import existing
+from elastic_cp.tensor.input.lookups import giving
+from elastic_cp.tensor.labelling.riders import riders_among
 from elastic_cp.tensor.labelling.users import HANDFUL
-from elastic_cp.tensor.source import MOST_MODES, InputOptions
+from elastic_cp.tensor.source import LEAST_RIDERS, MOST_MODES, Filter, InputOptions
+from elastic_cp.tensor.stored.schemas import usual_mode
 
 MOST_KEPT = 4096
+BRIEF_S = 4.0
+"""A listing waits no longer for a count, and a question then says that it is stalled."""
+_WAITING = "waiting for the nodes that have the dataset's files"
 
 
 class Headcounts:
@@ -36,30 +50,86 @@ class Headcounts:
         self._control = control
         self._counts: dict[Hashable, asyncio.Future[int]] = {}
 
-    async def require_many(self, dataset: str, options: InputOptions) -> None:
-        if 0 < await self._riders(dataset, options, LEAST_RIDERS) < LEAST_RIDERS:
-            raise needs_labels(f"that is withheld, since its rows have fewer than {LEAST_RIDERS} riders. It")
+    async def require(
+        self,
+        dataset: str,
+        options: InputOptions,
+        *,
+        is_fit: bool = False,
+        stall_timeout_s: float | None = None,
+    ) -> None:
+        """Raises Forbidden if a rule is broken. It waits for absent nodes, as a job would."""
+        patience = Patience(STALL_TIMEOUT_S if stall_timeout_s is None else stall_timeout_s)
 
-    async def require_broad_filters(self, dataset: str, options: InputOptions) -> None:
-        """A filter that comes with a warm start was its submitter's to give."""
-        for at, own in enumerate(where := options.where):
-            left_out = replace(
-                options, where=(*where[:at], replace(own, keeps=not own.keeps), *where[at + 1 :])
-            )
-            if not own.is_inherited and 0 < await self._riders(dataset, left_out, HANDFUL) < HANDFUL:
-                raise needs_labels(f"--where {own.name[:100]} leaves out fewer than {HANDFUL} riders. That")
+        async def check() -> None:
+            while True:
+                try:
+                    await self._require_many(
+                        dataset, InputOptions() if is_fit and not options.where else options
+                    )
+                    return await self._require_broad_filters(dataset, options)
+                except ElasticError as error:
+                    if isinstance(error, InputError):
+                        raise
+                    await asyncio.sleep(1)
 
-    async def _riders(self, dataset: str, options: InputOptions, enough: int) -> int:
-        """Exact below `enough`. 0 if no column names riders."""
-        record = await dataset_record(self._control, dataset)
-        assert record.schema
+        async def run_out() -> Never:
+            await asyncio.sleep(BRIEF_S)
+            while not patience.has_run_out:
+                if self._control.on_stall:
+                    self._control.on_stall(_WAITING)
+                await asyncio.sleep(1)
+            raise Stalled(_WAITING)
+
+        await patience.during(first(check(), run_out()))
+
+    async def shown(self, datasets: Sequence[State]) -> list[State]:
+        """Without the counts of those that are not known to have many riders."""
+
+        async def judged(dataset: State) -> State:
+            with contextlib.suppress(ElasticError, TimeoutError):
+                async with asyncio.timeout(BRIEF_S):
+                    if not dataset.rows or await self._riders(dataset.name, InputOptions()) >= LEAST_RIDERS:
+                        return dataset
+            return without_rows(dataset)
+
+        return await every(map(judged, datasets))
+
+    async def _require_many(self, dataset: str, options: InputOptions) -> None:
+        """Where there is no row, a refusal for that must not tell on which days a few riders stayed home."""
+        places = tuple(own for own in options.where if not own.time_part)
+        at_any_time = replace(options, since=None, until=None, closed=None, unknown=None, where=places)
         if (
-            column := next((own.name for own in record.schema.modes if counts_riders(own.name)), None)
-        ) is None:
-            return 0
-        named = options.modes or [own.source for own in record.schema.modes][:2]
-        others = (own for own in named if own.strip().lower() != column.lower())
-        options = replace(options, modes=(column, *others)[:MOST_MODES], shape=None)
+            0
+            < (await self._riders(dataset, options) or await self._riders(dataset, at_any_time))
+            < LEAST_RIDERS
+        ):
+            raise needs_labels(f"that is withheld, since {FEW}. It")
+
+    async def _require_broad_filters(self, dataset: str, options: InputOptions) -> None:
+        for own, beside in _contexts(options):
+            left_out = replace(options, where=(*beside, replace(own, keeps=not own.keeps)))
+            if 0 < await self._riders(dataset, left_out, HANDFUL, own) < HANDFUL:
+                whose = "the earlier result's " * own.is_inherited
+                raise needs_labels(
+                    f"{whose}--where {own.name[:100]} leaves out fewer than {HANDFUL} riders. That"
+                )
+
+    async def _riders(
+        self, dataset: str, options: InputOptions, enough: int = LEAST_RIDERS, turned: Filter | None = None
+    ) -> float:
+        """Exact below `enough`. Infinite if no column could be theirs."""
+        record, read = existing(dataset, await dataset_record(self._control, dataset))
+        if has_unstored_riders(read):
+            raise needs_labels(f"that is withheld, since {UNCOUNTED}. It")
+        riders = riders_among(read.schema, read.long_mode)
+        # Only an operator can leave out cards, such as the staff's, and nobody else is told which.
+        if riders is None or (turned and turned.name.lower() == riders.source.lower()):
+            return math.inf
+        named = options.modes or [usual_mode(own) for own in read.schema.modes]
+        others = [own for own in named if own.strip().lower() != riders.source.lower()]
+        others = others if options.modes else others[:1]
+        options = replace(options, modes=(riders.source, *others)[:MOST_MODES], shape=None)
         key = record.id, record.version, enough, xxhash.xxh3_128_digest(msgspec.msgpack.encode(options))
         count = self._counts.pop(key, None)
         if count is None or (count.done() and (count.cancelled() or count.exception())):
@@ -71,3 +141,17 @@ class Headcounts:
         if len(self._counts) > MOST_KEPT:
             del self._counts[next(iter(self._counts))]
         return await asyncio.shield(count)
+
+
+def _contexts(options: InputOptions) -> Iterator[tuple[Filter, tuple[Filter, ...]]]:
+    """Each filter beside all others, beside those of other columns, and alone. A twin hides its effect."""
+
+    def column_of(own: Filter) -> str:
+        lookup = giving(own.name, options.lookup)
+        return (lookup.column if lookup else own.name.partition(":")[0]).strip().lower()
+
+    where = [own for own in options.where if not own.is_of_dataset]
+    for at, own in enumerate(where):
+        others = *where[:at], *where[at + 1 :]
+        apart = tuple(each for each in others if column_of(each) != column_of(own))
+        yield from ((own, beside) for beside in dict.fromkeys((others, apart, ())))

@@ -1,5 +1,6 @@
 """What a browser gets. A page makes its calls as the commands do, under the same rules."""
 
+import asyncio
 import base64
 import dataclasses
 import hashlib
@@ -17,7 +18,7 @@ from elastic_cp.client.pages.html_pages import CONTENT_POLICY, render
 from elastic_cp.client.pages.report import report_page
 from elastic_cp.client.remote.wire import HELLO, Call
 from elastic_cp.errors import ElasticError, Forbidden, InputError
-from elastic_cp.gateway import privacy, rules
+from elastic_cp.gateway import rules, withholding
 from elastic_cp.gateway.calls import Calls, status_of
 from elastic_cp.gateway.gate import SignedOut
 from elastic_cp.gateway.session import Session
@@ -111,11 +112,13 @@ class Pages:
         if token.sees_labels:
             return now
         details = [
-            Detail(privacy.shown_status(token, own.status), own.curve, privacy.shown_events(own.failures))
+            Detail(status, own.curve if status.nnz else None, withholding.shown_events(own.failures))
             for own in now.details
+            for status in [withholding.shown_status(token, own.status)]
         ]
-        jobs = [privacy.shown_status(token, each) for each in now.jobs]
-        return dataclasses.replace(now, jobs=jobs, details=details)
+        jobs = [withholding.shown_status(token, each) for each in now.jobs]
+        datasets = await asyncio.to_thread(self._calls.shown_datasets, now.datasets)
+        return dataclasses.replace(now, jobs=jobs, details=details, datasets=datasets)
 
     async def _status(self, _: web.Request, token: Token) -> web.Response:
         return status_page(await self._snapshot(token), holder=token)
@@ -144,7 +147,7 @@ class Pages:
 
     async def _changes(self, request: web.Request, token: Token) -> web.Response:
         def compare(session: Session) -> dict[str, Any]:
-            result = session.stripped(job)
+            result, changes = session.compared(job)
             choices = [*result.exported_modes, changes_api.COMPONENT]
             shown: dict[str, Any] = {
                 "choices": choices,
@@ -152,7 +155,7 @@ class Pages:
                 "rows": [],
             }
             try:
-                table = changes_api.changes(result, by=shown["by"])
+                table = changes(shown["by"])
             except InputError as error:
                 return shown | {"error": InputError(session.told(str(error)))}
             sides = {"after": changes_api.AFTER_DATES, "before": changes_api.BEFORE_DATES}

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
@@ -11,26 +12,32 @@ import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 import elastic_cp
+from elastic_cp.client.api.changes import LISTED, changes
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.forwarding import FUNCTIONS
 from elastic_cp.client.api.job import Job
+from elastic_cp.client.api.machines import Machine
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.input_names import dataset_in
 from elastic_cp.client.options import several
 from elastic_cp.client.remote import wire
-from elastic_cp.client.results.privacy import are_riders
-from elastic_cp.client.results.summary import Event, without_paths
+from elastic_cp.client.results.folder import previous_file
+from elastic_cp.client.results.summary import SavedVersion, without_paths
+from elastic_cp.client.results.table_files import check_table_file, write_table_file
 from elastic_cp.client.status import Node, Status
 from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, Forbidden, InputError
-from elastic_cp.gateway import privacy, rules
+from elastic_cp.gateway import privacy, rules, withholding
 from elastic_cp.gateway.acting import ActingCluster, job_id
 from elastic_cp.gateway.headcounts import Headcounts
+from elastic_cp.gateway.masking import masked
 from elastic_cp.gateway.unpacking import Unpacking, parameters_of, typed
-from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.core import headcount
+from elastic_cp.protocol.core.dataset_states import DatasetState
+from elastic_cp.protocol.core.datasets import DatasetRecord, VersionRead, named_by
+from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.tensor.input.inspection import Inspection
-from elastic_cp.tensor.source import InputOptions
 
 MOST_RIDERS_FETCHED = 1_000_000
 """Of more, a stripped result is made without their rows. It then cannot count each component's members."""
@@ -38,9 +45,19 @@ _CLASSES = {"cluster": Cluster, "job": Job, "dataset": Dataset}
 _TABLE = "table.parquet"
 
 
-def _dated_by(dataset: DatasetRecord | None) -> str | None:
+def _dated_by(dataset: DatasetRecord | VersionRead | None) -> str | None:
     dated = dataset.schema.dated_mode if dataset and dataset.schema else None
     return "+".join(dated.sources) if dated else None
+
+
+def _counted_since(record: JobRecord) -> float:
+    """From when its log is of the rows whose riders were counted. A restart reads anew, and keeps the log."""
+    if record.layout is None or record.spec is None or record.spec.change:
+        return math.inf
+    is_second = record.run or record.spec.add
+    return (
+        max((own.start for own in record.phases if own.name == "build"), default=math.inf) if is_second else 0
+    )
 
 
 class Session:
@@ -64,7 +81,9 @@ class Session:
         """Whether its messages may quote the input."""
         self._counts_riders = name == "assign" and "data" not in call.arguments
         self._known = privacy.words_in([call.of, call.arguments])
-        self._numbers = itertools.count()
+        self._numbers, self._counts = itertools.count(), counts
+        self._copies: dict[str, Result] = {}
+        """By argument, what the token has of the result that it names."""
 
     def run(self) -> tuple[wire.Reply, list[Path]]:
         """With the files that the reply lists."""
@@ -96,19 +115,43 @@ class Session:
         arguments |= {own: value for own, value in supplied.items() if own in declared}
         if out := arguments.get(wire.OUT):
             out.parent.mkdir(parents=True)
-        return self._reply(self._shown(self._carried_out(kind, name, arguments)), out)
+        if self._token.sees_labels:
+            return self._reply(self._carried_out(kind, name, arguments), out)
+        return self._reply(self._withheld_from(kind, name, arguments), out)
+
+    def _withheld_from(self, kind: str, name: str, arguments: dict[str, Any]) -> Any:
+        """The answer for a token that sees no private labels."""
+        if self._name == "job.export":
+            return self.stripped(self._call.of, **arguments)
+        if self._name in ("job.logs", "job.versions"):
+            record, _ = self._unless_withheld(self._call.of)
+            if self._name == "job.logs":
+                return withholding.shown_events(self._cluster._job(record.id).logs(), _counted_since(record))
+        if names := arguments.get("names"):
+            arguments["names"] = self._renumbered(names, arguments.get("warm_start"))
+        if "result" not in arguments:
+            return self._shown(self._carried_out(kind, name, arguments))
+        out, by = arguments.pop(wire.OUT, None), several(arguments.get("by", ()))
+        answer = self._carried_out(kind, name, arguments)
+        if not self._is_of_own_files:
+            answer = self._shown_answer(answer, self._copies["result"], by, arguments.get("lookup"))
+        if out:
+            write_table_file(check_table_file(out, LISTED), [answer], LISTED)
+        return answer
+
+    def _shown_answer(self, answer: Any, copy: Result, by: Iterable[str], lookup: Any) -> Any:
+        modes = [copy.summary.names.called(own) or own.strip().lower() for own in by]
+        return withholding.shown_answer(answer, copy, modes, lookup)
+
+    def _renumbered(self, names: dict[str, str], earlier: Result | None) -> dict[str, str]:
+        """A client numbers components as the whole result does, and its own files start from the copy."""
+        omitted = earlier.summary.omitted_components if earlier else []
+        fitted = [str(at) for at in range(earlier.rank + len(omitted) if earlier else 0) if at not in omitted]
+        return {str(fitted.index(own)) if own in fitted else own: name for own, name in names.items()}
 
     def _carried_out(self, kind: str, name: str, arguments: dict[str, Any]) -> Any:
-        if self._name == "job.export" and not self._token.sees_labels:
-            return self.stripped(self._call.of, **arguments)
         if self._name == "cluster.delete":
             return self._cluster.delete(arguments.get("id", ""), *arguments.get("more", ()))
-        if self._name == "assign" and not self._token.sees_labels and "data" not in arguments:
-            omitted = self._strip(arguments["result"], self._new_folder("result")).summary.omitted_components
-            return privacy.shown_sizes(FUNCTIONS[name](**arguments), omitted)
-        if self._name == "anomalies" and not self._is_open:
-            asked = arguments["result"], several(arguments["by"]), arguments.get("lookup")
-            return privacy.shown_anomalies(FUNCTIONS[name](**arguments), *asked)
         if not kind:
             return FUNCTIONS[name](**arguments)
         of = self._call.of
@@ -136,9 +179,15 @@ class Session:
             return
         named = [self._call.of] if self._name.startswith("job.") else [arguments.get("id", "")]
         for job in typed("jobs", [*named, *arguments.get("more", ())], list[str]):
+            if self._name.endswith(".delete") and self._is_deleted(job):
+                continue
             status = self._cluster._job(job).status()
             if status.submitter != self._token.name or status.change:
                 raise Forbidden(f"job {job} is not a fit of yours, so that needs an operator's token")
+
+    def _is_deleted(self, job: str) -> bool:
+        record = self._cluster._run(self._cluster._control.registry.job(job))
+        return record is not None and record.deleted
 
     def _check_privacy(self, arguments: dict[str, Any]) -> None:
         modes = several(arguments.get("modes", ()))
@@ -148,71 +197,64 @@ class Session:
             None if self._name == "cluster.submit" else modes,
             self._is_of_own_files,
         )
-        if self._name in ("job.logs", "job.versions"):
-            self._status_unless_withheld(self._call.of)
-        if self._name == "assign" and not are_riders(arguments.get("mode", "card")):
+        mode = self._name == "assign" and arguments.get("mode")
+        if mode and mode not in arguments["result"].summary.rider_modes:
             raise rules.needs_labels("--mode")
         if self._is_of_own_files:
             return
         lookups = arguments.get("lookup", ())
         privacy.check_derived(self._token, modes, lookups)
         if name := dataset_in(arguments.get("data")):
-            dated_by, where = _dated_by(self._cluster.dataset(name)._record()), arguments.get("where", [])
+            record, where = self._cluster.dataset(name)._record(), arguments.get("where", [])
+            dated_by = _dated_by(record)
+            self._known.update(
+                own for mode in (record.schema.modes if record.schema else ()) for own in mode.sources
+            )
             privacy.check_times(self._token, [*modes, *(own["name"] for own in where)], dated_by)
             privacy.check_filters(self._token, where, lookups, dated_by)
         if "by" in arguments and "result" in arguments:
-            privacy.check_by(arguments["result"].summary, several(arguments["by"]))
+            privacy.check_by(self._copies["result"].summary, several(arguments["by"]))
 
-    def _is_own_input(self, status: Status) -> bool:
+    def _is_own_input(self, job: Status | JobRecord) -> bool:
         """Whether this very token sent the job's files."""
-        is_own = status.job == job_id(self._token, status.submitted_at)
-        return is_own and status.submitter == self._token.name and not dataset_in(list(status.inputs) or None)
+        id, given = (job.job, job) if isinstance(job, Status) else (job.id, job.spec)
+        is_own = given and id == job_id(self._token, job.submitted_at) and given.submitter == self._token.name
+        return bool(is_own and given and not named_by(given.inputs))
 
-    def _dataset_of(self, name: str | None) -> DatasetRecord | None:
-        with contextlib.suppress(InputError):  # It has been deleted.
-            return self._cluster.dataset(name)._record() if name else None
-        return None
-
-    def _strip(self, whole: Result, out: Path, omit: Iterable[str] = ()) -> Result:
-        dated_by = _dated_by(self._dataset_of(read.name if (read := whole.summary.dataset) else None))
-        return whole.strip(out, omit=[*omit, *privacy.of_other_dates(self._token, whole.summary, dated_by)])
-
-    def _status_unless_withheld(self, job: str) -> Status:
-        status = self._cluster._job(job).status()
-        if dataset := self._dataset_of(status.dataset):
-            status = replace(status, filters=(*status.filters, *(own.name for own in dataset.options.where)))
-        if self._token.sees_labels or self._is_own_input(status):
-            return status
-        if why := privacy.why_withheld(status):
+    def _unless_withheld(self, job: str) -> tuple[JobRecord, Layout | None]:
+        """With the load that its versions come from, which alone decides."""
+        record = self._cluster._job(job)._record()
+        layout = record.layout or (record.earlier_run[0] if record.earlier_run else None)
+        is_judged = not (self._token.sees_labels or self._is_own_input(record))
+        if is_judged and layout and (why := headcount.why_withheld(layout)):
             raise rules.needs_labels(f"job {job} is withheld, since {why}. It")
-        if dataset and status.shape and not privacy.riders_of(status):
-            period = InputOptions.for_new_job({"since": status.since, "until": status.until})
-            try:
-                self._cluster.require_many_riders(dataset.name, period)
-            except InputError as error:  # Others say that its days have been dropped.
-                if isinstance(error, Forbidden):
-                    raise
-        return status
+        return record, layout
 
     def _whole(
         self, job: str, version: int | None, stall_timeout: float, **more: Any
-    ) -> tuple[Result, Status]:
-        """The job's result, with only the public modes that this token may have."""
-        status = self._status_unless_withheld(job)
-        if status.shape is None and not status.ended:
-            raise InputError(f"job {job} has saved no version yet")
-        sizes = zip(status.modes or (), status.shape or (), strict=False)
-        omit = [mode for mode, size in sizes if are_riders(mode) and size > MOST_RIDERS_FETCHED]
-        omit = [] if self._counts_riders else omit
+    ) -> tuple[Result, list[str]]:
+        """The job's result, with only the public modes that this token may have, and the modes to omit."""
+        record, layout = self._unless_withheld(job)
+        if layout is None:
+            raise InputError(f"job {job} has saved no version" + " yet" * (not record.ended))
+        riders, dated_by = headcount.mode_of_riders(layout), _dated_by(layout.dataset)
+        is_large = riders is not None and layout.problem.shape[riders] > MOST_RIDERS_FETCHED
+        omit = [layout.schema.modes[riders or 0].name] if is_large and not self._counts_riders else []
         result = self._cluster._job(job).export(
             self._new_folder(job), version=version, omit=omit, stall_timeout=stall_timeout, **more
         )
-        dated_by = _dated_by(self._dataset_of(status.dataset))
-        summary = privacy.with_allowed_public(
-            self._token, result.summary, dated_by, self._is_own_input(status)
-        )
-        result.summary = replace(summary, events=privacy.shown_events(summary.events))
-        return result, status
+        is_own = self._is_own_input(record)
+        summary = privacy.with_allowed_public(self._token, result.summary, dated_by, is_own)
+        if not (self._token.sees_labels or is_own):
+            if not summary.is_aggregate:  # It has been restarted meanwhile.
+                raise rules.needs_labels(f"job {job} is withheld. It")
+            if summary.warm_start and not summary.warm_start.is_aggregate:
+                summary = summary.without_origin()
+                for mode in summary.modes:
+                    previous_file(result.path, mode).unlink(missing_ok=True)
+        events = withholding.shown_events(summary.events, _counted_since(record), summary.modes)
+        result.summary = replace(summary, events=events)
+        return result, privacy.of_other_dates(self._token, summary, dated_by)
 
     def _new_folder(self, job: str) -> Path:
         return wire.within(self._folder, f"fetched-{next(self._numbers)}/{job}")
@@ -226,47 +268,69 @@ class Session:
         stall_timeout: float = STALL_TIMEOUT_S,
         **more: Any,
     ) -> Result:
-        whole, _ = self._whole(job, version, stall_timeout, **more)
-        return self._strip(whole, out or self._new_folder(job), several(omit))
+        whole, of_other_dates = self._whole(job, version, stall_timeout, **more)
+        return whole.strip(out or self._new_folder(job), omit=[*several(omit), *of_other_dates])
+
+    def compared(self, job: str) -> tuple[Result, Callable[[str], pa.Table]]:
+        """For a page: the stripped result, and `changes` by one of its modes."""
+        whole, of_other_dates = self._whole(job, None, STALL_TIMEOUT_S)
+        copy = whole.strip(self._new_folder(job), omit=of_other_dates)
+        return copy, lambda by: self._shown_answer(
+            changes(copy if of_other_dates else whole, by=by), copy, [by], None
+        )
 
     def _named_result(self, argument: str, name: wire.ResultName) -> Result:
         """Others' own copies could be forged, so as to make a private mode public or to probe for a label."""
         if self._token.sees_labels:
             return Result(wire.within(self._folder, name.folder or ""))
+
+        def tell_stall(status: Status) -> None:
+            self._tell(wire.Event(stall=self._shown(status).reason if status.state == "stalled" else None))
+
+        given = self._call.arguments.get("stall_timeout")
+        patience = STALL_TIMEOUT_S if given is None else typed("stall_timeout", given, float)
         try:
-            whole, status = self._whole(name.job, name.version, STALL_TIMEOUT_S)
+            whole, of_other_dates = self._whole(name.job, name.version, patience, on_status=tell_stall)
         except Forbidden:
             raise
         except ElasticError as error:  # It may be another's job.
-            why = f"{privacy.masked(str(error))}; this token can use a result only while its job is kept"
-            raise type(error)(why) from None
-        is_of_own_files = self._is_own_input(status)
-        if self._counts_riders:
-            return whole
-        if not (self._is_of_own_files or status.dataset):
+            why = "; this token can use a result only while its job is kept" * isinstance(error, InputError)
+            raise type(error)(masked(str(error)) + why) from None
+        if not (self._is_of_own_files or self._counts_riders or whole.summary.dataset):
             raise rules.needs_labels("a result of files, used on a dataset,")
-        # What goes with the caller's own files is open to any option and any message, so it must be theirs.
-        if is_of_own_files or (argument == "warm_start" and not self._is_of_own_files):
+        if self._is_of_own_files and self._is_own_input(self._cluster._job(name.job)._record()):
             return whole
-        return self._strip(whole, self._new_folder(name.job))
+        if argument == "warm_start" and not self._is_of_own_files:
+            return whole
+        self._copies[argument] = copy = whole.strip(self._new_folder(name.job), omit=of_other_dates)
+        self._known.update(
+            copy.modes, *(map(str, copy.labels(own).to_pylist()) for own in copy.exported_modes)
+        )
+        # What goes with the caller's own files is open to any option and any message, so it must be theirs.
+        return copy if self._is_of_own_files or (of_other_dates and not self._counts_riders) else whole
 
     def _shown(self, value: Any) -> Any:
+        """A kind of answer that is not listed here is refused."""
         if self._token.sees_labels:
             return value
         match value:
+            case [DatasetState(), *_]:
+                return self._cluster._run(self._counts.shown(value))
+            case DatasetState():
+                return self._shown([value])[0]
             case list() | tuple():
                 return list(map(self._shown, value))
-            case Status() if not self._is_own_input(value):
-                return privacy.shown_status(self._token, value)
-            case Event():
-                return privacy.shown_events([value])[0]
+            case Status():
+                return value if self._is_own_input(value) else withholding.shown_status(self._token, value)
             case Node():
                 return replace(value, data_dir="")
-            case Inspection() if not self._is_of_own_files:
-                return replace(value, files=())
+            case Inspection():
+                return value if self._is_of_own_files else replace(value, files=())
             case str():
                 return without_paths(value)
-        return value
+            case None | Job() | Machine() | SavedVersion():
+                return value
+        raise rules.needs_labels(f"an answer of the kind {type(value).__name__}")
 
     def told(self, text: str) -> str:
         """An error or a warning, as the caller may read it."""
@@ -280,4 +344,4 @@ class Session:
                 status = self._cluster._job(self._call.of).status()
                 if status.bad_input:
                     return self._shown(status).reason or ""
-        return privacy.masked(text, self._known)
+        return masked(text, self._known)

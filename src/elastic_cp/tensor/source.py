@@ -26,6 +26,9 @@ from elastic_cp.tensor.labelling.spellings import fractions_in
 
 T = TypeVar("T")
 
+LEAST_RIDERS = 50
+"""Of a fit whose figures are aggregates. No load counts further."""
+
 Partitions = tuple[tuple[str, str], ...]
 """The columns that a file has from folders named like `fare=pass`, each with its one cell."""
 
@@ -510,6 +513,8 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     rows_a_week_before: tuple[int, ...] = ()
     rows_a_week_after: tuple[int, ...] = ()
     """As `rows_on_their_date`, those whose date there is their own, or up to a week before it or after it."""
+    riders: frozenset[int] = frozenset()
+    """Hashes of some of the kept rows' riders, where no mode has them. Only their number is ever stored."""
 
     @property
     def has_counts(self) -> bool:
@@ -533,6 +538,8 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
                 return joined_hours(own + theirs) if own and theirs else own or theirs
             if isinstance(own, tuple):
                 return tuple(map(sum, zip_longest(own, theirs, fillvalue=0)))
+            if name == "riders":
+                return own if len(own) >= LEAST_RIDERS else own | theirs
             if name == "users":
                 return joined_tables(own, theirs, operator.or_)
             return own + theirs if isinstance(own, int) else own | theirs

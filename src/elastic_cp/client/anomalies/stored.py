@@ -58,4 +58,10 @@ def stored(
     if not (has_hours := cells.shape == model.cells.shape):
         cells = cells * (hours := model.cells + 1e-9) / hours.sum(axis=2, keepdims=True)
     part = (days - dark).clip(0) / (np.maximum(model.weekdays, 1)[:, None] if clock else 1)
+    is_lacking = np.zeros(shape[: len(axes)], bool)
+    for at, name in enumerate(names[: len(axes)]):
+        if name in sums.withheld:  # A copy's sums may lack a label that its factor has.
+            fitted = axes[at].places(result.labels(name).cast("string"))
+            np.moveaxis(is_lacking, at, 0)[np.setdiff1d(fitted, places[at])] = True
+    part = part * ~is_lacking[(slice(-1),) * len(axes)].reshape(-1, 1, 1)
     return dataclasses.replace(model, cells=cells, is_counted=True, has_counted_hours=has_hours), part

@@ -23,7 +23,6 @@ from elastic_cp.client.options import Location, Options, checked, settled
 from elastic_cp.client.results.counts import Counted, counted, ends_of, observed_by
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld, were_shown, why_hidden
 from elastic_cp.client.results.modes import numbering_of, time_of
-from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
 from elastic_cp.client.status import OnStatus
 from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
@@ -79,7 +78,7 @@ def changes(
         options |= Options(since=since if _ends_just_before(result, since) else None, until=until)
         options["time_limit"] = options.get("time_limit") if by == COMPONENT else _ONLY_LOADED_S
         cluster = cluster or cluster_of_dataset(data)
-        omit = [own for own in result.modes if are_riders(own) and own != by]
+        omit = [own for own in result.summary.rider_modes if own != mode]
         if cluster and nodes is None and by != COMPONENT:
             with connected(cluster) as own:
                 own.wait_for_ledger(stall_timeout)

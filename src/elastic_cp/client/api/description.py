@@ -13,7 +13,6 @@ from elastic_cp.client.api.exported_sums import fetched_sums, files_of_sums
 from elastic_cp.client.api.label_facts import with_label_facts
 from elastic_cp.client.api.previous import previous_files, with_earlier_labels
 from elastic_cp.client.results.layout import EARLIER, OWN
-from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.readings import for_sharing, with_reading_compared
 from elastic_cp.client.results.sum_files import unwritten_sums
 from elastic_cp.client.results.summary import FORMAT, DatasetVersion, Summary
@@ -22,9 +21,11 @@ from elastic_cp.protocol.access.export_files import basis_of
 from elastic_cp.protocol.access.file_download import warm_rows
 from elastic_cp.protocol.access.label_files import with_lists
 from elastic_cp.protocol.access.patience import Patience
+from elastic_cp.protocol.core import headcount
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import abandon
 from elastic_cp.tensor.days.calendar import EPOCH, weekday_bounds
+from elastic_cp.tensor.labelling.riders import are_riders
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored import precedence
 from elastic_cp.tensor.sums.tables import Sums
@@ -128,6 +129,7 @@ def _summary_of_the_load(record: JobRecord) -> Summary:
     reading = (
         precedence.options_of_result(spec.options, stored.options, stored.schema) if stored else spec.options
     )
+    riders = headcount.mode_of_riders(layout)
     return Summary(
         format=FORMAT,
         software_version=__version__,
@@ -189,6 +191,8 @@ def _summary_of_the_load(record: JobRecord) -> Summary:
         inputs=[],
         dataset=msgspec.convert(layout.dataset, DatasetVersion | None, from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
+        riders=modes[riders] if riders is not None and (stored or are_riders(modes[riders])) else None,
+        is_aggregate=not headcount.why_withheld(layout),
         unfitted_cards=_unfitted_cards(layout.schema),
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,
         on_service_days=[mode.name for mode in layout.schema.modes if mode.has_service_days],
@@ -204,8 +208,7 @@ def _summary_of_the_load(record: JobRecord) -> Summary:
 
 
 def _unfitted_cards(schema: Schema) -> str | None:
-    """The names of other columns are in lower case, so that `cardID` has become one word."""
     if any(are_riders(mode.name) for mode in schema.modes):
         return None
     names = *schema.others, *(mode.source for mode in (*schema.filters, *schema.key))
-    return next((name for name in names if are_riders(name) or are_riders(name.removesuffix("id"))), None)
+    return next(filter(are_riders, names), None)

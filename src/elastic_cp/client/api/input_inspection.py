@@ -20,6 +20,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.input import inspection
 from elastic_cp.tensor.input.inspection import Inspection, ModeFacts
+from elastic_cp.tensor.labelling.riders import are_riders
 from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.labelling.users import HANDFUL
 from elastic_cp.tensor.source import InputOptions
@@ -67,7 +68,7 @@ def _without_private_labels(
     for name in set(named).difference(names.own):
         raise InputError(f"--public {name}: there is no such mode; the modes are {', '.join(names.own)}")
     modes, longest = [], max(found.modes, key=lambda mode: mode.size)
-    has_riders = privacy.are_riders(longest.name)
+    has_riders = are_riders(longest.name)
     for mode in found.modes:
         part, labels = names.made_from(mode.name)[1], partial(text_array, mode.busiest)
         is_public = privacy.is_public(mode.name, part, mode.size, labels, named)

@@ -6,16 +6,17 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
-from elastic_cp.client.results.privacy import are_riders, has_long_number, is_always_public
+from elastic_cp.client.results.privacy import has_long_number, is_always_public
 from elastic_cp.client.status import Status
 from elastic_cp.protocol.access.control import ASK_TIMEOUT_S, Control
-from elastic_cp.protocol.core import distance, label_files
+from elastic_cp.protocol.core import distance, headcount, label_files
 from elastic_cp.protocol.core.ports import LedgerUnavailable, Member
 from elastic_cp.protocol.core.records import PUBLIC_NOTE, JobRecord
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import few_at_a_time
 from elastic_cp.protocol.storage import small_files
 from elastic_cp.tensor.labelling import filtered_users
+from elastic_cp.tensor.labelling.riders import are_riders
 from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.source import Filter
 
@@ -52,7 +53,10 @@ class FilterLabels:
     def put_in(self, status: Status, record: JobRecord) -> Status:
         own = self._of(record)
         return replace(
-            status, filters=shown_filters(record, own.options.where), inputs=own.patterns or status.inputs
+            status,
+            filters=shown_filters(record, own.options.where),
+            common_filters=tuple(at for at, each in enumerate(own.options.where) if _is_common(each, record)),
+            inputs=own.patterns or status.inputs,
         )
 
     def paths_of(self, record: JobRecord) -> tuple[str, ...]:
@@ -88,9 +92,12 @@ def _has_more_to_show(record: JobRecord) -> bool:
 
 
 def _names_nobody(own: Filter, record: JobRecord) -> bool:
-    if is_always_public(own.name, own.time_part, _named_public(record)):
-        return True
+    return is_always_public(own.name, own.time_part, _named_public(record)) or _is_common(own, record)
+
+
+def _is_common(own: Filter, record: JobRecord) -> bool:
     if (layout := record.layout) is None or any(map(has_long_number, own.labels)):
         return False
-    riders = layout.schema.modes[layout.grid.slice_mode]
-    return are_riders(riders.name) and filtered_users.are_common(own, riders.source, layout.in_filters)
+    if (riders := headcount.riders_of(layout)) is None or not (layout.dataset or are_riders(riders.name)):
+        return False
+    return filtered_users.are_common(own, riders.source, layout.in_filters)

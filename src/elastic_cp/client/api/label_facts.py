@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.observed import folding_of, worked_out
-from elastic_cp.client.results.privacy import are_riders, has_long_number
+from elastic_cp.client.results.privacy import has_long_number
 from elastic_cp.client.results.strays import modes_with_strays, stray_parts, with_strays
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.model.losses import loss_named
@@ -27,7 +27,7 @@ async def with_label_facts(
     """Also gives, by mode, the labels whose riders were counted: all that have an entry."""
     layout, names = record.layout, summary.modes
     assert layout is not None
-    has_riders = are_riders(names[summary.slice_mode])
+    has_riders = names[summary.slice_mode] in (summary.riders, *summary.rider_modes)
     counted, short = layout.common_labels if has_riders else {}, _with_unused_rows(layout)
     folding = await asyncio.to_thread(folding_of, summary)
     masked = folding.modes if folding else ()

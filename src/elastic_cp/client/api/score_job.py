@@ -71,6 +71,11 @@ def score(
     cluster = cluster or cluster_of_dataset(data)
     with objects.patience(stall_timeout):
         result = result if isinstance(result, Result) else Result(result)
+        if result.summary.omitted_components:
+            raise InputError(
+                f"{result.location} lacks the components that a handful of riders make, so it would score "
+                "too low; use the whole result, or score a dataset through a gateway"
+            )
         free = (result.summary.names.called(mode) or mode) if mode else mode_to_assign(result)
         fixed = _modes_to_hold(result, free)
         options = Options(ridge=result.summary.options.get("ridge", 0.0), fix=fixed) | options

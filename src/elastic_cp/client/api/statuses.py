@@ -14,6 +14,7 @@ from elastic_cp.protocol.access.leader_link import LEAST_TIMEOUT_S
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.sights import Sight
 from elastic_cp.protocol.core.bare_paths import bare_text
+from elastic_cp.protocol.core.headcount import why_withheld
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import ACTIVE, JobRecord
 from elastic_cp.protocol.core.tasks import both, every, now
@@ -155,6 +156,7 @@ async def _status(control: Control, sight: Sight, alive: Sequence[Member] | None
             status,
             modes=tuple(mode.name for mode in layout.schema.modes),
             value=layout.schema.value,
+            withheld=why_withheld(layout),
             shape=layout.problem.shape,
             nnz=layout.problem.totals.nnz,
             repeats=layout.repeats,

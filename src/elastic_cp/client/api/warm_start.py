@@ -13,7 +13,6 @@ from elastic_cp.client.options import Options, with_list_read
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, is_of_dates, mode_of_days
 from elastic_cp.client.results.origin import for_fewer_rows, origin_of
-from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.summary import Event, Origin
 from elastic_cp.errors import InputError
 from elastic_cp.model.losses import loss_named
@@ -113,7 +112,7 @@ def rows_of(
     elif long_mode in (settings.fix or ()) and earlier.summary.omitted_modes:
         long_mode, refitted = earlier.summary.omitted_modes[0], True  # Another mode takes its place.
     elif not refitted or long_mode in (settings.fix or ()):
-        for mode in (own for own in earlier.modes if are_riders(own)):
+        for mode in earlier.summary.rider_modes:
             if mode not in (*named, *(settings.fix or ())):
                 long_mode, refitted = mode, True
     rows = {

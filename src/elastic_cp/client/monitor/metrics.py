@@ -26,7 +26,7 @@ _MACHINE_GAUGES: dict[str, tuple[str, Callable[[Machine], float | None]]] = {
     "machine_slow": ("1 while it is known to be slow.", lambda own: own.slow is not None),
     "machine_speed_ratio": ("Of a slow machine: its share of the others' speed.", lambda own: own.slow),
 }
-_DATASET_GAUGES: dict[str, tuple[str, Callable[[DatasetState], float]]] = {
+_DATASET_GAUGES: dict[str, tuple[str, Callable[[DatasetState], float | None]]] = {
     "dataset_version": ("Rises with each change.", lambda own: own.version),
     "dataset_rows": ("The rows of that version.", lambda own: own.rows),
     "dataset_bytes": ("The size of one copy.", lambda own: own.copies.bytes),

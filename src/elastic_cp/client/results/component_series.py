@@ -31,7 +31,6 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
 from elastic_cp.client.results.modes import is_of_dates
-from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at
 from elastic_cp.client.results.patterns import own_patterns
 from elastic_cp.client.results.people import riders_of
@@ -42,6 +41,7 @@ from elastic_cp.client.results.withheld import may_be_withheld, sizes_of
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.search.likeness import paired
+from elastic_cp.tensor.labelling.subjects import is_among
 from elastic_cp.tensor.lookup import ABSENT, rows_among
 
 LEAST_COVERED = 0.95

@@ -23,7 +23,6 @@ from elastic_cp.client.results.division import Divided, Patterns, divided
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.kept_sums import whole_days
 from elastic_cp.client.results.layout import EARLIER
-from elastic_cp.client.results.names import is_among
 from elastic_cp.client.results.patterns import earlier_patterns, own_patterns
 from elastic_cp.client.results.readings import MOSTLY_SLIGHT
 from elastic_cp.client.results.sides import OF_PERIODS, Observed, Sides
@@ -38,6 +37,7 @@ from elastic_cp.client.results.summary import (
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, date_of
 from elastic_cp.tensor.days.incomplete import Incomplete
+from elastic_cp.tensor.labelling.subjects import is_among
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums
 
 COMPONENT, WEEKDAY, HOUR_OF_DAY = "%component", "%weekday", HOUR

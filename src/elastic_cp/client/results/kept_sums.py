@@ -6,6 +6,7 @@ Rules:
 - A shared copy sums a label by day or by hour, and by nothing else, since finer cells can show a trip.
 """
 
+import math
 from collections.abc import Collection, Mapping
 from datetime import date
 
@@ -17,15 +18,16 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import EARLIER, OWN
 from elastic_cp.client.results.modes import are_personal, has_other_dates, time_of
 from elastic_cp.client.results.observed import folding_of
-from elastic_cp.client.results.privacy import are_riders
 from elastic_cp.client.results.summary import Origin, Summary, stand_for_months
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, are_months, day_of, days_of, weekdays_of
 from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.users import HANDFUL
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.sums.busiest import LEAST_ROWS_A_WEEK
 from elastic_cp.tensor.sums.outages import with_outages
-from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, Table, joined, merged, total
+from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, WHOLE_INPUT, Sums, Table, joined, merged, total
 
 HISTORY_DAYS = 7 * DAYS_A_WEEK
 """With a week of its own, a result then has as many weeks as the documented window."""
@@ -37,7 +39,7 @@ FEW_ROWS = 0.001
 
 def as_exported(sums: Sums, summary: Summary) -> Sums:
     """From the nodes' sums. `summary` still has its list of outages."""
-    sums = sums.without(axis for axis in sums.labels if axis not in TIME and are_riders(axis))
+    sums = sums.without(summary.rider_modes)
     if HOUR in sums.labels and not sums.labels[HOUR].values.any():  # The input has only dates.
         sums = sums.without([HOUR])
     sums = replace(
@@ -84,6 +86,40 @@ def for_a_copy(sums: Sums) -> Sums:
     time = tuple(axis for axis in TIME if axis in sums.labels)
     modes = [axis for axis in sums.labels if axis not in TIME]
     return sums.only([time, *((axis, mode) for axis in time for mode in modes), *((mode,) for mode in modes)])
+
+
+def with_cover(sums: Sums, mode: str, is_hidden: Array, worth: float) -> Array:
+    """The totals less the shown labels give the hidden ones. If a handful may make those, more are hidden.
+
+    They are the least busy that have rows on the same days and hours. `worth` is a row's value.
+    """
+    if (totals := sums.over(mode)) is None:
+        return is_hidden
+    totals, weeks = np.abs(totals), len(sums.labels.get(DAY, ())) / DAYS_A_WEEK
+    most = max(LEAST_ROWS_A_WEEK * max(1, weeks) * worth, *sums.busiest.get(WHOLE_INPUT, {"": 0}).values())
+    if not 0 < totals[is_hidden].sum() <= (HANDFUL - 1) * most:
+        return is_hidden
+    by_time = (own for axis in TIME if (own := sums.over(mode, axis)) is not None)
+    has_rows, is_hidden = np.column_stack([totals, *by_time]) != 0, is_hidden.copy()
+    is_bare = has_rows[is_hidden].any(axis=0)
+    while (covered := (has_rows & is_bare).sum(axis=1) * ~is_hidden).any():
+        cover = np.argmax(covered / totals.clip(1e-30))
+        is_hidden[cover], is_bare = True, is_bare & ~has_rows[cover]
+    return is_hidden
+
+
+def blurred(sums: Sums) -> Sums:
+    """The busiest card's counts are one rider's. They become powers of two, none within a person's reach."""
+
+    def bound(count: float) -> float:
+        return float(2 ** math.ceil(math.log2(max(count, LEAST_ROWS_A_WEEK))))
+
+    listed = {axis: sums.labels[axis].as_text().to_list() for axis in sums.busiest if axis in sums.labels}
+    busiest = {
+        axis: {label: bound(own.get(label, 0)) for label in listed.get(axis, own)}
+        for axis, own in sums.busiest.items()
+    }
+    return replace(sums, busiest=busiest)
 
 
 def to_hand_on(result: ResultFolder, since: date | None, until: date | None) -> Sums | None:

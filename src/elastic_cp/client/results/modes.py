@@ -19,7 +19,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.names import is_among, subject, words_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days import calendar
 from elastic_cp.tensor.days.calendar import (
@@ -33,6 +32,7 @@ from elastic_cp.tensor.days.calendar import (
 )
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.labelling.shown import is_public_by_name
+from elastic_cp.tensor.labelling.subjects import is_among, subject, words_of
 
 DAYS = tuple(name[:3] for name in DAY_NAMES)
 MOST_IN_A_MIX = 10

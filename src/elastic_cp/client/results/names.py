@@ -1,13 +1,9 @@
-"""What modes are called, and the words in a name, for the sentences that speak of them."""
+"""What modes are called."""
 
-import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from elastic_cp.tensor.days.calendar import TIMES, Time
-
-_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])|[^\W\d_a-zA-Z]+")
-_QUALIFIERS = "id name code number no nr num key label index idx in out on off from to start end"
 
 
 class ModeNames(NamedTuple):
@@ -31,19 +27,3 @@ class ModeNames(NamedTuple):
             if column and part == time and ":" not in mode.removeprefix(column):
                 return column, time
         return mode, None
-
-
-def words_of(name: str) -> list[str]:
-    return [word.lower() for word in _WORD.findall(name)]
-
-
-def subject(mode: str) -> str:
-    """The word that says what a mode's labels are: `station` in `start_station_id`, `type` in `cardType`."""
-    words = words_of(mode)
-    words = words[: words.index("of")] if "of" in words else words
-    nouns = [word for word in words if word not in _QUALIFIERS.split()]
-    return nouns[-1] if nouns else ""
-
-
-def is_among(mode: str, subjects: str) -> bool:
-    return any(subject(mode) in (word, f"{word}s") for word in subjects.split())

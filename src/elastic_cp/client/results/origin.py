@@ -14,6 +14,7 @@ from elastic_cp.client.results.readings import reading_of
 from elastic_cp.client.results.summary import ByRow, Origin
 from elastic_cp.tensor.factor_files import EarlierRows, matched
 from elastic_cp.tensor.labelling import users
+from elastic_cp.tensor.source import LEAST_RIDERS
 
 
 def origin_of(earlier: ResultFolder) -> Origin:
@@ -35,6 +36,8 @@ def origin_of(earlier: ResultFolder) -> Origin:
             for mode in earlier.exported_modes
             if mode.lower() in users.SHOWN_BY_NAME and mode not in common
         }
+    riders = [summary.shape[summary.modes.index(own)] for own in summary.rider_modes]
+    riders = riders if summary.is_aggregate is None else []
     return Origin(
         earlier.location,
         *summary.identity,
@@ -51,6 +54,7 @@ def origin_of(earlier: ResultFolder) -> Origin:
         doubts=label_tables.packed(dark),
         reading=reading_of(summary),
         by_row=ByRow(_by_row(earlier, common), common_and_dark),
+        is_aggregate=bool(summary.is_aggregate or min(riders, default=0) >= LEAST_RIDERS),
     )
 
 

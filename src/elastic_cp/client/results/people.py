@@ -1,7 +1,7 @@
 """Which private modes may be riders, and which components a handful of those make.
 
 Any private mode may be, unless it is a time, or so short that an average label is heavy, as a direction is.
-A mode that is called a card or a rider is one at any size.
+The riders of a dataset, and a mode that is called a card or a rider, are so at any size.
 """
 
 from collections.abc import Mapping, Sequence
@@ -11,11 +11,11 @@ import numpy as np
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import MOST_IN_A_SERIES, OF_TIME, time_of
-from elastic_cp.client.results.names import is_among
-from elastic_cp.client.results.privacy import RIDERS
 from elastic_cp.client.results.spread import HEAVY_SHARE, spread_of
 from elastic_cp.client.results.summary import Spread
+from elastic_cp.tensor.labelling.riders import RIDERS
 from elastic_cp.tensor.labelling.shown import is_public_by_name
+from elastic_cp.tensor.labelling.subjects import is_among
 from elastic_cp.tensor.labelling.users import HANDFUL
 
 
@@ -26,15 +26,21 @@ def maybe_people(result: ResultFolder) -> list[str]:
     def may_be(mode: str) -> bool:
         if is_public_by_name(mode, summary.public) or not why_hidden(result, mode) or _is_time(result, mode):
             return False
-        return is_among(mode, RIDERS) or not _is_short(result, mode)
+        return _is_of_riders(result, mode) or not _is_short(result, mode)
 
-    return sorted(filter(may_be, result.modes), key=lambda mode: (not is_among(mode, RIDERS), -sizes[mode]))
+    return sorted(
+        filter(may_be, result.modes), key=lambda mode: (not _is_of_riders(result, mode), -sizes[mode])
+    )
+
+
+def _is_of_riders(result: ResultFolder, mode: str) -> bool:
+    return mode == result.summary.riders or is_among(mode, RIDERS)
 
 
 def riders_of(result: ResultFolder) -> list[str]:
     """Of those, the long mode and any that is called a card or a rider. The others are as likely places."""
     long_mode = result.modes[result.summary.slice_mode]
-    return [mode for mode in maybe_people(result) if mode == long_mode or is_among(mode, RIDERS)]
+    return [mode for mode in maybe_people(result) if mode == long_mode or _is_of_riders(result, mode)]
 
 
 def mode_to_assign(result: ResultFolder) -> str:

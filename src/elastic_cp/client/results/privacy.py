@@ -10,19 +10,22 @@ Rules:
 
 import datetime
 import itertools
+import re
 import shlex
 from collections.abc import Callable, Collection, Iterable
 
 import pyarrow as pa
 
-from elastic_cp.client.results.names import ModeNames, is_among
+from elastic_cp.client.results.names import ModeNames
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, named_weekdays
 from elastic_cp.tensor.labelling.shown import CLOCKS, PUBLIC_TIMES, plain_name
 from elastic_cp.tensor.labelling.users import MOST_LABELS
 
-RIDERS = "card rider"
 MOST_DIGITS = len(str(MOST_LABELS))
 """Enough to number any mode whose riders are counted."""
+_ADDRESS = re.compile(
+    r"(?i)(?<![^\W_])(?:[\da-f]{1,4}::(?:[\da-f]{1,4}(?![^\W_])|$)|(?:[\da-f]{1,4}[:-]){5})"
+)
 
 
 def is_public(
@@ -40,14 +43,9 @@ def is_public(
 
 
 def has_long_number(label: str) -> bool:
-    """Only a letter ends a number, so it does not matter how its digits are grouped."""
+    """Only a letter ends a number, however its digits are grouped. A device's address has letters within."""
     runs = (run for _, run in itertools.groupby(label, str.isalpha))
-    return any(sum(map(str.isdigit, run)) > MOST_DIGITS for run in runs)
-
-
-def are_riders(long_mode: str) -> bool:
-    """Whether a label's users can be counted in the longest mode. One rider has many trips and places."""
-    return is_among(long_mode, f"{RIDERS} passenger customer user uid person")
+    return any(sum(map(str.isdigit, run)) > MOST_DIGITS for run in runs) or bool(_ADDRESS.search(label))
 
 
 def is_always_public(column: str, part: str | None, named: Collection[str]) -> bool:

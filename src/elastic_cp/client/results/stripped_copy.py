@@ -72,14 +72,19 @@ def _shown_sums(result: ResultFolder, summary: Summary) -> dict[str, Sums]:
             if whose == EARLIER and origin and origin.dates and DAY in sums.labels:
                 sums = sums.taken(DAY, np.flatnonzero(sums.labels[DAY].values >= day_of(origin.dates[0])))
             sums = kept_sums.for_a_copy(sums.without(summary.omitted_modes))
-            found[whose] = sums.lacking(partial(_are_hidden, result, shown))
+            found[whose] = kept_sums.blurred(sums.lacking(partial(_are_hidden, result, shown, sums)))
     return kept_sums.shared(found, result.summary, summary)
 
 
 def _are_hidden(
-    result: ResultFolder, shown: Callable[[ResultFolder, str, pa.Array], Array], mode: str, labels: Labels
+    result: ResultFolder,
+    shown: Callable[[ResultFolder, str, pa.Array], Array],
+    sums: Sums,
+    mode: str,
+    labels: Labels,
 ) -> Array:
-    return ~shown(result, mode, labels.to_arrow())
+    is_hidden = ~shown(result, mode, labels.to_arrow())
+    return kept_sums.with_cover(sums, mode, is_hidden, result.summary.event_worth)
 
 
 def _shared(

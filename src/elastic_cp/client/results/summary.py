@@ -23,6 +23,7 @@ from elastic_cp.tensor.days.calendar import EPOCH, Time, WeekdayBounds, WeekdayH
 from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.input.columns.time_spellings import DateOrder
 from elastic_cp.tensor.input.unknown.declared import DARK_ROWS
+from elastic_cp.tensor.labelling.riders import are_riders
 from elastic_cp.tensor.source import Filter, InputOptions, Schema
 from elastic_cp.tensor.stored.erased_rows import NONE_ERASED, ErasedRows
 
@@ -173,6 +174,8 @@ class Origin(msgspec.Struct, frozen=True):
     """Until the export: a digest of each such option."""
     by_row: ByRow | None = None
     """Until the export."""
+    is_aggregate: bool = False
+    """As in its summary. Otherwise its sums and rows may be one rider's."""
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -220,6 +223,10 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     common_filters: list[int] = []
     """Among those of `--where`, the ones whose labels are all common, though no mode may have them."""
     has_personal_times: bool = False
+    riders: str | None = None
+    """The mode that has them, if a dataset or the mode's name tells. None before format 6."""
+    is_aggregate: bool | None = None
+    """Whether its load found many riders, or no column that could be theirs. None before format 6."""
     unfitted_cards: str | None = None
     """The input's column of riders, if no mode has them."""
     omitted_modes: list[str]
@@ -292,6 +299,12 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def identity(self) -> tuple[str, int]:
         return self.job, self.version
+
+    @property
+    def rider_modes(self) -> list[str]:
+        """With any other that is named so. `--public` can say that a dataset's long column is none."""
+        own = self.riders if self.riders not in self.public else None
+        return [mode for mode in self.modes if mode == own or are_riders(mode)]
 
     @property
     def has_counts(self) -> bool:

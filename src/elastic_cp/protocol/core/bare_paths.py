@@ -23,9 +23,12 @@ _WORDS = (
 _FORMATS = "parquet|parq|pq|csv|tsv|tns|sptensor|txt|dat"
 _ENDING = rf"(?:\.(?:{_FORMATS}))?(?:\.(?:gz|bz2|zst))?"
 _DATE = r"(?:19|20)\d\d(?:-w?[\d*?]{1,2}){1,2}"
-_WORD = rf"(?>{_DATE}|(?:{_COUNTERS})[-_]?[\d*?]{{1,5}}|(?:{_WORDS})\*?(?![a-z])|[*?]+)"
+_COUNT = r"0{0,2}[\d*?]{1,3}(?!\d)"
+"""A larger number may be a card's."""
+_DAY = r"(?:19|20)\d\d(?:[01]\d(?:[0-3]\d)?)?"
+_WORD = rf"(?>{_DATE}|year[-_]?{_DAY}|(?:{_COUNTERS})[-_]?{_COUNT}|(?:{_WORDS})\*?(?![a-z])|[*?]+)"
 _PLAIN = re.compile(
-    rf"(?i)(?:{_WORD}(?:[-_.]{_WORD})*)?{_ENDING}|[^=]+=(?:{_DATE}|\*)|(?:{_COUNTERS})=[\d*?]{{1,8}}"
+    rf"(?i)(?:{_WORD}(?:[-_.]{_WORD})*)?{_ENDING}|[^=]+=\*|(?:{_COUNTERS})=(?:{_DATE}|{_DAY}|{_COUNT})"
 )
 _NAME = re.compile(rf"(?is)(?:(?P<column>[^=]+=).*|.*?(?P<ending>{_ENDING}))")
 _START = re.compile(r"\w+:(?=//)|(?=/)")

@@ -71,7 +71,8 @@ class Pending(msgspec.Struct, frozen=True):
 class DatasetState(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     version: int
-    rows: int
+    rows: int | None
+    """None where a gateway withholds that, and the dates."""
     copies: Copies
     moving: int = 0
     """Files that have yet to reach the machines where they belong, or to leave others."""

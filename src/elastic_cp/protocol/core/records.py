@@ -175,6 +175,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """By mode, as `users.packed` gives them: whether many labels of the long mode use each row."""
     in_filters: tuple[str, ...] = ()
     """The same for the labels that filters name, as `filtered_users.of_many` gives them."""
+    riders: int | None = None
+    """Of a dataset's rows, up to `LEAST_RIDERS`, where no mode's size tells. Ask `headcount.py`."""
     layer_sizes: tuple[tuple[int, ...], ...]
     """By mode, then layer."""
     dictionaries: Folder

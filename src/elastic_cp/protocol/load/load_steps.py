@@ -47,7 +47,7 @@ from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.receipts import Unsent
-from elastic_cp.tensor.source import Schema, Seen
+from elastic_cp.tensor.source import LEAST_RIDERS, Schema, Seen
 
 COUNTS_ASKED, COUNTS_AWAITED = 16, 4
 
@@ -129,6 +129,7 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         **period._asdict(),
         has_personal_times=not any(block.has_two_times for block in built),
         common_labels=users.of_all_shards(saved[shard].common for shard in sorted(saved)),
+        riders=min(len(unsent.seen.riders), LEAST_RIDERS) or None,
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),

@@ -25,8 +25,9 @@ from elastic_cp.tensor.input.columns.timestamps import DAY_S, on_service_days, t
 from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
+from elastic_cp.tensor.labelling.riders import riders_among
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema, Seen
+from elastic_cp.tensor.source import LEAST_RIDERS, Filter, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.stored.columns import (
     VALUE,
     VOID,
@@ -116,8 +117,15 @@ class Question(msgspec.Struct, frozen=True, dict=True):
             *self.other_times,
             *(column for mode in self.schema.modes for column in self.columns_of(mode)),
             *self.dark_clock,
+            self.column_of(self.counted_riders) if self.counted_riders else None,
         }
         return sorted(column for column in wanted if column is not None)
+
+    @functools.cached_property
+    def counted_riders(self) -> Mode | None:
+        """Their column, unless the size of one of the job's modes will tell their number."""
+        riders = riders_among(self.stored, self.dataset.long_mode)
+        return riders if riders and (riders.declared or not self.schema.mode_called(riders.source)) else None
 
     @functools.cached_property
     def dark_clock(self) -> tuple[int, ...]:
@@ -265,6 +273,8 @@ class Window:
     def marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
         is_kept, live = self._marks(file, cut)
+        if (riders := self.question.counted_riders) and len(self.seen.riders) < LEAST_RIDERS:
+            self._count_riders(file, cut, is_kept, self.question.column_of(riders))
         if self._lookups.is_needed:
             is_wanted, codes = (
                 np.ones(cut.size, np.bool_) if is_kept is None else is_kept.copy(),
@@ -387,6 +397,23 @@ class Window:
                     f"dataset:{question.dataset.name}, column {question.schema.value!r}: {bad[1]}"
                 )
         return is_kept, int(found[0])
+
+    def _count_riders(self, file: int, cut: Cut, is_kept: Array | None, column: int | None) -> None:
+        """As a rule the first cut has enough."""
+        rows, codes = np.arange(cut.size) if is_kept is None else np.flatnonzero(is_kept), self.codes[file]
+        for at in self._sifting[file]:
+            rows = rows[codes[at].take(each(cut.numbers(at, rows), len(rows)), mode="clip") != LEFT_OUT]
+        rows = rows[each(cut.numbers(VOID, rows), len(rows)) & self.question.bit_of(column) == 0]
+        if not len(rows):
+            return
+        if column is None:
+            labels, owners = cut.labels, np.searchsorted(offsets_of(cut.lengths), rows, "right") - 1
+        else:
+            labels, owners = (
+                self.lists[column],
+                codes[column].take(each(cut.numbers(column, rows), len(rows))),
+            )
+        self.seen |= Seen(riders=frozenset(labels.take(np.unique(owners)[:LEAST_RIDERS]).hashes().tolist()))
 
     def _count_users(self, file: int, cut: Cut) -> None:
         riders = self.question.stored.modes[self.question.dataset.long_mode].source
