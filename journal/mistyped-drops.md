@@ -13,7 +13,7 @@
 
 The days of an add are known only once its rows are read, so the guard runs before the commit. A plain drop is also judged before it writes. A first version did that too where two columns have dates, and hid the question of `--dated-by` behind "after its last day". That question now comes first.
 
-**Recovery.** An earlier date replaces the stored one only if no row is left, or, with `--yes`, if the stored date is yet to come. Letting any earlier date win would break D4 whenever an old command is repeated. Lowering the date is not enough, since the next add would skip every file as known. So the dataset forgets its files, and keeps its columns, options and erasures. A slip into the past that has left misdated rows is not recognized: such a dataset must be begun again.
+**Recovery** is now [`--refill`](taking-a-drop-back.md). Until `94699a4e` it was this. An earlier date replaces the stored one only if no row is left, or, with `--yes`, if the stored date is yet to come. Letting any earlier date win would break D4 whenever an old command is repeated. Lowering the date is not enough, since the next add would skip every file as known. So the dataset forgets its files, and keeps its columns, options and erasures. A slip into the past that has left misdated rows is not recognized: such a dataset must be begun again.
 
 **Dry runs** make the next version and do not commit it. An estimate from the record would have been quicker, but it cannot count an erasure's rows or foresee its refusals.
 

@@ -57,18 +57,6 @@ def test_a_weekly_job_needs_no_word_however_many_weeks_it_has_missed(weeks, miss
     )
 
 
-def test_only_a_date_that_has_shut_the_dataset_is_taken_back():
-    def reopens(before, earlier, stored, yes=False):
-        return drops.reopens("taps", before, earlier, stored, day(100), yes=yes)
-
-    assert reopens(day(0), TYPO, {}) and reopens(day(0), day(50), {})
-    assert not (reopens(TYPO, TYPO, {}) or reopens(day(0), day(7), rows_on([8]), yes=True))
-    assert not reopens(day(200), day(207), rows_on([208]), yes=True)
-    with pytest.raises(LargeDrop):
-        reopens(day(0), TYPO, misdated := rows_on([20_000]))
-    assert reopens(day(0), TYPO, misdated, yes=True)
-
-
 @pytest.fixture
 def dataset(cluster, tmp_path):
     write(tmp_path / "in/a.csv", [row for number in range(21) for row in taps(number, 50)])

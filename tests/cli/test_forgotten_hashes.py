@@ -63,9 +63,19 @@ def test_a_correction_that_moves_a_tap_into_a_dropped_day_needs_no_word(add, dat
     assert dataset.show().rows == 565
 
 
-def test_where_nothing_can_tell_one_word_outlasts_later_drops(add, dataset, tmp_path):
+@pytest.mark.parametrize("others", [0, 200])
+def test_nor_does_one_into_a_day_that_was_dropped_before_the_tap_came(add, dataset, tmp_path, others):
     write(tmp_path / "0.csv", taps(0) + taps(1))
     add(tmp_path, drop_before=day(1))
+    add(write(tmp_path / "1.csv", taps(2)))
+    late = taps(0, 3, "late")
+    add(write(tmp_path / "2.csv", taps(3, others) + late + moved(taps(2)[:5], -2)))
+    assert dataset.show().rows == 395 + others
+
+
+def test_in_a_feed_with_old_copies_one_word_outlasts_later_drops(add, dataset, tmp_path):
+    write(tmp_path / "0.csv", taps(0) + taps(1))
+    add(tmp_path, drop_before=day(1), reverts=False)
     for night in (2, 3):
         write(tmp_path / f"{night}.csv", taps(night))
         add(tmp_path)

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from elastic_cp import InputError
-from tests.cli.dataset_support import KEY, STORED, changed, day, taps, voided, write
+from tests.cli.dataset_support import KEY, STORED, changed, day, taps, timed, voided, write
 from tests.cli.test_dataset_order import add, dataset  # noqa: F401
 
 # ruff: noqa: F811
@@ -101,3 +101,16 @@ def test_a_late_file_of_a_feed_that_has_moved_takes_no_correction_back(add, tmp_
         add(late := write(tmp_path / new / f"{day(0)}.csv", taps(0)))
     assert add(write(tmp_path / new / f"{day(3)}.csv", taps(1)[:5])) == 50
     assert add(late, moved={tmp_path / old: tmp_path / new}) == 50
+
+
+@pytest.mark.parametrize("form", ["%Y-%m-%d", "%Y-%m-%d %H:00", "%Y-%m-%d %H:%M"])
+def test_where_equal_rows_are_usual_only_a_day_that_comes_again_is_refused(dataset, tmp_path, form):
+    def add(name, rows, **words):
+        return dataset.add(write(tmp_path / name, timed(rows, form)), **words).rows
+
+    add("a.csv", taps(0, 600) + taps(1, 600), modes=STORED[1:], no_key=True, equal_rows_are_usual=True)
+    assert add("rail.csv", taps(1, 600, "rail")) == 1800
+    assert add("late.csv", taps(1, 600)[:3] + taps(2, 600)) == 2403
+    with pytest.raises(InputError, match=rf"b\.csv repeats 600 rows of {day(1)} .*a\.csv"):
+        add("b.csv", taps(1, 600) + taps(3, 6000))
+    assert add("b.csv", taps(1, 600), allow_overlap=True) == 3003

@@ -31,11 +31,11 @@ def test_the_right_date_brings_back_every_file_and_no_erased_rider(release, tmp_
     with Cluster.up(home, 2) as cluster:
         try:
             keyed, plain = map(cluster.dataset, words)
-            with pytest.raises(InputError, match=r"dropped before 2052-03-25.* with the right one"):
+            with pytest.raises(InputError, match=r"dropped before 2052-03-25.* with --refill DATE"):
                 keyed.add(folder)
-            assert keyed.drop(day(1)).version == keyed.drop(day(1)).version
+            assert keyed.add(folder, refill=day(1)).version == keyed.add(folder, refill=day(1)).version
             assert keyed.add(folder).rows == kept
-            assert plain.add(folder, drop_before=day(1)).rows == kept + corrections
+            assert plain.add(folder, refill=day(1)).rows == kept + corrections
             for dataset in (keyed, plain):
                 assert dataset.add(folder, drop_before=day(0)).files_added == 0
                 assert dataset.show().dropped_before == day(1)

@@ -102,6 +102,10 @@ def add(
     moved: Moved = None,
     reverts: Reverts = None,
     settled_before: SettledBefore = None,
+    refill: Annotated[
+        str | None,
+        Option(metavar="DATE", help="Take back the drop of the days from this on, or end its week's unload."),
+    ] = None,
     upload: p.Upload = None,
     submitter: p.Submitter = None,
     priority: p.Priority = False,
@@ -122,6 +126,7 @@ def add(
                 moved=moves(moved),
                 reverts=reverts,
                 settled_before=settled_before,
+                refill=refill,
                 upload=upload,
                 stall_timeout=stall_timeout,
                 on_status=on_status,

@@ -81,6 +81,7 @@ class Dataset:
         moved: Mapping[str, Location] | None = None,
         reverts: bool | None = None,
         settled_before: date | str | None = None,
+        refill: date | str | None = None,
         upload: bool | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
@@ -94,10 +95,12 @@ class Dataset:
         `moved` has added files or their folders, each with the path by which it is to sort from now on.
         `reverts` says once whether the feed takes corrections back, by sending a corrected row again.
         `settled_before` is the first day that the feed may still correct, where an add asks for it.
+        `refill` takes back the drop of that date and later ones, or says that its unloaded week is whole.
         """
         change = change_of_add(
             self.name, drop_before, yes, no_key, equal_rows_are_usual, moved, reverts, settled_before
         )
+        change = replace(change, refills=None if refill is None else checked_date("--refill", refill))
         with self._spec_of_add(data, change, options) as spec:
             job = self._submit(spec, "from_memory" in spec.notes or upload, stall_timeout)
         return _outcome(job, stall_timeout, on_status)
@@ -132,7 +135,7 @@ class Dataset:
         stall_timeout: float = STALL_TIMEOUT_S,
         on_status: OnStatus | None = None,
     ) -> Changed:
-        """Removes the days before this date for good. A `dry_run` only counts them.
+        """Removes the days before this date. A `dry_run` only counts them.
 
         A date after the last day is refused. Without `yes`, a drop of most of the days raises `LargeDrop`.
         """

@@ -1,7 +1,6 @@
 """What a change is to do, as it is known before any row is read. Each epoch works that out anew."""
 
 from dataclasses import dataclass, field
-from datetime import date
 from functools import partial
 
 from msgspec.structs import replace
@@ -44,9 +43,17 @@ class Intent:
             return self.dataset
         return files_read_again.without_week(self.dataset, int(week_of(day_of(day))), self.notes.added)
 
+    def guards_overlaps(self, columns: Schema) -> bool:
+        """Where equal rows are usual, two tables of counts or without dates may have the very same."""
+        may_be_equal = self.dataset.equal_rows_are_usual and (columns.value or not columns.dated_mode)
+        return not (self.view.spec.options.allow_overlap or may_be_equal)
+
     @property
-    def guards_overlaps(self) -> bool:
-        return not (self.view.spec.options.allow_overlap or self.dataset.equal_rows_are_usual)
+    def refilled_week(self) -> int | None:
+        """An unloaded one that the add says is whole again."""
+        day, before = self.change.refills, self.claimed.before
+        week = int(week_of(day_of(day))) if day and day >= (before or day) else None
+        return week if week in self.dataset.unloaded else None
 
     @property
     def repeats_erasures(self) -> bool:
@@ -62,7 +69,7 @@ class Intent:
         change, claimed = self.change, self.claimed
         if self.inputs or self.has_moved_files or self.kept is not claimed:
             return True
-        if change.clears and claimed.has_tombstoned_rows:
+        if self.refilled_week is not None or (change.clears and claimed.has_tombstoned_rows):
             return True
         if change.before and (claimed.before is None or change.before > claimed.before):
             return True
@@ -76,19 +83,15 @@ async def of(view: View, change: Change, claimed: DatasetRecord, listing: add_st
     if undone.REPEATS_NOTE in view.spec.notes:  # It takes its digests from this dataset's receipts.
         change = replace(change, salt=claimed.salt)
     claimed = await lists.opened(view, claimed)
-    is_reopened = dropped_days.is_reopened(
-        claimed, change, date.fromtimestamp(view.cluster.host.wall_clock())
-    )
-    needs_files = bool(view.spec.inputs or change.unloads or view.spec.options.dated_by or is_reopened)
+    needs_files = bool(view.spec.inputs or change.unloads or view.spec.options.dated_by)
     notes = await notes_of.load(view, claimed, needs_files=needs_files)
     own = Intent(view, change, claimed, claimed, notes, notes)
-    if is_reopened:  # Its files are read again when they are next added.
-        own.dataset, own.notes = dropped_days.without_rows(claimed), replace(notes, added=())
+    own.dataset, own.notes = files_read_again.undropped(claimed, notes, change.refills)
     await (_plan_add(own, listing) if view.spec.inputs else _plan_erasure(own))
     dataset = own.dataset
     columns = own.inputs.schema if own.inputs else existing(dataset.name, dataset)[1].schema
     dropped_days.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
-    if not (own.inputs or is_reopened or view.spec.options.dated_by):
+    if not (own.inputs or view.spec.options.dated_by):
         dropped_days.check_before_writing(dataset, change)
     await unload_guard.refuse_a_loss(view, dataset, own.kept, own.notes.added)
     if change.unloads:

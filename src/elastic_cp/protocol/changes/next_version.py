@@ -2,7 +2,6 @@
 
 import itertools
 import secrets
-from collections import Counter
 from collections.abc import Sequence
 from datetime import date
 from typing import NamedTuple
@@ -21,6 +20,7 @@ from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
 from elastic_cp.protocol.core.tasks import beside
 from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
 from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.counts import last_usual_day
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.source import Numerals, Schema, Seen
@@ -58,7 +58,7 @@ async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
     view, dataset, inputs, notes = intent.view, intent.dataset, intent.inputs, intent.notes
     compute, written = view.cluster.host.threads.compute, await _write_files(intent, defers)
     days_dropped = 0
-    if inputs or (intent.change.before and dataset.before == intent.claimed.before):
+    if inputs or intent.change.before:
         gains = [own.rows_by_day for own in written.counts]
         days_dropped = dropped_days.check(dataset, intent.change, written.columns, gains)
     new = await _record(intent, written)
@@ -67,7 +67,8 @@ async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
         await new_rows.judge(intent, inputs, new, written.plan, written.replies)
         files = [*notes.added, *written.added]
         await file_order.refuse_doubts(view, dataset, inputs, files, len(notes.added), outcome)
-        new = files_read_again.without_refilled(new)
+    erased = sum(own.erased for own in written.counts) if inputs else 0
+    new = files_read_again.without_refilled(new, erased, intent.refilled_week)
 
     view.writer.enter("save")
     if notes.added or written.added:
@@ -109,7 +110,7 @@ async def _write_ranges(
         kept,
         plan,
         with_erased=with_erased,
-        matches=bool(intent.inputs and (columns.key or intent.guards_overlaps)),
+        matches=bool(intent.inputs and (columns.key or intent.guards_overlaps(columns))),
         tombstoned=to_tombstone,
         erases=bool(change.erases),
         defers=defers,
@@ -127,6 +128,7 @@ def _plan(
     added = [own for own in read if own.path not in known]
     files, file_of_piece = [*notes.added, *added], add_steps.file_of_piece(inputs, numbers)
     rows, has_contests = shuffle_steps.rows_of(inputs) if inputs else 0, inputs and columns.key
+    today = day_of(date.fromtimestamp(intent.view.cluster.host.wall_clock()))
     plan = Plan(
         stored_form(columns, grid.slice_mode, grid.blocks, len(file_of_piece), rows),
         file_of_piece,
@@ -134,7 +136,10 @@ def _plan(
         day_of(before) if before else None,
         notes.erased,
         dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
-        files_read_again.weeks_to_store(dataset, known.values()),
+        files_read_again.weeks_to_store(dataset, known.values(), notes.added),
+        today=today,
+        refilled=files_read_again.to_refill(dataset, notes.added, known.values()),
+        finds_copies=dataset.equal_rows_are_usual,
         reverts=dataset.reverts,
         unhashed=file_order.unhashed(dataset, notes, intent.change, files, before) if has_contests else None,
     )
@@ -170,7 +175,7 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
     )
     if intent.repeats_erasures and dataset.is_unconfirmed:  # That version is still the restore's.
         new = replace(new, restored_in=dataset.version + 1)
-    days = plan.first_day, max(new.rows_by_day, default=0)
+    days = plan.first_day, last_usual_day(new.rows_by_day, plan.today)
     counted = unstored.after(dataset.unstored, read.counts, *days, has_reread=bool(plan.again))
     refiles = dropped_days.refiles(dataset, columns)
     unhashed = lost_files.unhashed_before(dataset, new, plan, written.lost.forgotten, refiles=refiles)
@@ -178,10 +183,11 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
 
 
 def _notes(intent: Intent, written: _Written, outcome: Outcome) -> Notes:
-    notes, counts, rows = intent.notes, written.counts, Counter[int]()
-    for own in counts:
-        rows.update(own.rows_written)
-    files = file_order.with_outcome([*notes.added, *written.added], len(notes.added), outcome, rows)
+    notes, counts, stored = intent.notes, written.counts, len(intent.notes.added)
+    read, today = written.replies[0].unsent.seen.counts.unfiltered or {}, written.plan.today
+    last_day = last_usual_day(read, today) or last_usual_day(intent.kept.rows_by_day, today)
+    files = files_read_again.as_read([*notes.added, *written.added], stored, written.plan, last_day)
+    files = file_order.with_outcome(files, stored, outcome)
     weeks = {pair for own in counts for pair in own.weeks_of_files}
     if intent.inputs:
         days = (day for own in counts for day in own.rows_by_day)
@@ -196,7 +202,8 @@ def _counted(intent: Intent, written: _Written, new: DatasetRecord, begun: Chang
     return replace(
         begun,
         version=intent.dataset.version + 1,
-        files_added=len(written.added) + sum(map(bool, written.plan.again.values())),
+        files_added=len(written.added)
+        + sum(bool(own or at in written.plan.refilled) for at, own in written.plan.again.items()),
         rows_read=rows_read,
         superseded=superseded,
         dropped=intent.claimed.rows + rows_read - superseded - erased - new.rows,

@@ -42,6 +42,10 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """The first and the end of the days that had been dropped when it came. It may correct their rows."""
     follows_erasure: bool = False
     """A label outside the key had been erased when it came, so it may correct that label's rows."""
+    lacks_before: int | None = None
+    """A drop was taken back, and the dataset still lacks its rows of earlier days."""
+    undated_day: int | None = None
+    """That with which its rows without a time are dropped."""
 
     @property
     def path(self) -> str:

@@ -218,7 +218,7 @@ class Rewriting:
 
 def _rows_of(draft: Draft) -> NewRows:
     with draft.whole() as builder:
-        return NewRows(*builder.take_tiles())
+        return NewRows(*builder.take_tiles(), draft.receipts.unsent.seen.counts.unfiltered or {})
 
 
 def _has_any(file: TileFile, days: Array | None) -> bool:

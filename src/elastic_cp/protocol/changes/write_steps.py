@@ -15,6 +15,7 @@ from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.counts import last_usual_day
 from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.stored.range_rewrite import Plan
 
@@ -51,7 +52,7 @@ async def write(
     """
     epoch, folder, count = view.epoch, dataset.claim_folder, len(view.blocks)
     plan = replace(plan, stored_rows=dataset.rows, refiles=dropped_days.refiles(dataset, plan.form.schema))
-    plan = replace(plan, last_day=max(dataset.rows_by_day, default=plan.first_day or 0))
+    plan = replace(plan, last_day=last_usual_day(dataset.rows_by_day, plan.today) or plan.first_day or 0)
     replaced, kept, others = await view.cluster.host.threads.compute(
         lambda: _sorted_out(view, dataset, plan, with_erased)
     )

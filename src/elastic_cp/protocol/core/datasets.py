@@ -135,6 +135,8 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     """The user says whether the feed takes corrections back."""
     settled_before: date | None = None
     """The first day that the feed may still correct, among those whose corrections have no hashes."""
+    refills: date | None = None
+    """Takes back the drop of this day and later ones; or says that this day's unloaded week is whole."""
 
 
 class Changed(msgspec.Struct, frozen=True, kw_only=True):

@@ -4,7 +4,7 @@ Rules:
 - A date after the last day is refused, since no row would be left and no later add would store one.
 - A drop of over half of the days, and of more than a week's, needs `--yes`. The days that the same add brings
   count towards the whole, so a weekly job that has missed some weeks needs no word.
-- The first date to keep never goes back, unless it has shut the dataset, as earlier releases allowed.
+- The first date to keep goes back only for an add with `--refill`.
 """
 
 from collections.abc import Collection, Mapping
@@ -39,7 +39,7 @@ def check(
     if len(lost) > max(UNCONFIRMED_DAYS, kept) and not yes:
         raise LargeDrop(
             f"a drop before {before} takes {len(lost):,} days and {sum(lost.values()):,} rows from dataset "
-            f"{name} for good, and leaves {kept:,} days. {CONFIRM}"
+            f"{name}, and leaves {kept:,} days. {CONFIRM}"
         )
 
 
@@ -48,25 +48,5 @@ def check_open(name: str, before: date, days: Collection[int]) -> None:
     if days and max(days) < day_of(before):
         raise InputError(
             f"dataset {name} was dropped before {before}, so it has no rows, and would store none of these. "
-            f"If that date was mistyped, run `elastic-cp dataset drop {name} --before DATE` with the right "
-            "one, and add all its files again"
+            "If that date was mistyped, add all its files again with --refill DATE, the first date to keep"
         )
-
-
-def reopens(
-    name: str, before: date, earlier: date, stored: Mapping[int, int], today: date, *, yes: bool
-) -> bool:
-    """Whether a drop takes the place of an `earlier` one that has shut the dataset, which then begins anew.
-
-    Such a drop has left no row. Or its date is yet to come, so that it has left only misdated ones.
-    """
-    if before >= earlier:
-        return False
-    if (rows := sum(stored.values())) and not before <= today < earlier:
-        return False
-    if rows and not yes:
-        raise LargeDrop(
-            f"dataset {name} was dropped before {earlier}, which is yet to come. To take rows from {before} "
-            f"on, it must give up the {rows:,} that it has, until their files are added again. {CONFIRM}"
-        )
-    return True

@@ -1,6 +1,6 @@
 """Fixes the version of a dataset that a job reads, and the files of its window."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from datetime import date
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.windows import ranges, size_estimate
 from elastic_cp.tensor.days.calendar import date_of, day_of
+from elastic_cp.tensor.days.counts import UNDATED
 from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
@@ -36,11 +37,17 @@ def existing(name: str, dataset: DatasetRecord | None) -> tuple[DatasetRecord, V
 
 
 def window_of(
-    name: str, found: DatasetRecord | None, given: InputOptions, *, is_fit: bool = False
+    name: str,
+    found: DatasetRecord | None,
+    given: InputOptions,
+    *,
+    is_fit: bool = False,
+    absent: Collection[TileFile] = (),
 ) -> tuple[Inputs, InputOptions]:
     """With the options completed from the dataset's. Pass the inputs through `readable`.
 
-    Unless it `is_fit`, a result has settled which of the columns are looked at.
+    Unless it `is_fit`, a result has settled which of the columns are looked at. A job with dates only counts
+    the rows without one, so it goes on if their files are `absent`.
     """
     dataset, read = existing(name, found)
     if is_fit:
@@ -65,6 +72,7 @@ def window_of(
     has_period = options.since or options.until
     reads_all = not by_week or schema.rival_dates or schema.unfitted_dates
     _refuse_unloaded(dataset, options, range(first, last + 1) if by_week else None)
+    skipped = set(absent) if by_week and (has_period or schema.dated_mode) else set()
     sources = tuple(
         Source(
             InputFile(
@@ -78,7 +86,8 @@ def window_of(
             tiles=own,
         )
         for own in dataset.tile_files
-        if reads_all or own.is_undated or (own.first_day <= last and first <= own.last_day)
+        if own not in skipped
+        and (reads_all or own.is_undated or (own.first_day <= last and first <= own.last_day))
     )
     if not sources or (has_period and all(own.is_undated for own in tile_files(sources))):
         days = sorted(dataset.rows_by_day)
@@ -86,6 +95,7 @@ def window_of(
         raise InputError(f"{PREFIX}{name}: there are no entries to fit; {has}")
     is_filtered = any(own.where or own.leave_out for own in (options, read.options))
     counts = unstored.for_job(read.counts, read.schema, schema, options, is_filtered=is_filtered)
+    counts = replace(counts, uncounted=counts.uncounted | {UNDATED}) if skipped else counts
     return Inputs(sources, schema, dataset=replace(read, counts=counts)), options
 
 
@@ -96,8 +106,9 @@ def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: rang
         if not closed.issuperset(days):
             raise InputError(
                 f"the week of {date_of(monday)} was unloaded from dataset {dataset.name}, and lacks rows. "
-                "Add its files again, with those that had its late rows; or choose other dates with --since "
-                "and --until. To go on without those rows, say "
+                "Add its files again, with those that had its late rows. If a new export has brought it "
+                f"back, add that once more with --refill {date_of(days[0])}. Or choose other dates with "
+                "--since and --until. To go on without those rows, say "
                 f"--closed {date_of(days[0])}..{date_of(days[-1])}"
             )
 
@@ -148,8 +159,12 @@ async def pinned(view: View) -> Inputs:
         pin = Pin(name, (await newest()).version, view.epoch.number)
         await writer.write(lambda record: replace(record, pin=pin, rereads=rereads))
     dataset = await with_lists(view, await newest())
+    unsaved = writer.uncommitted.unsaved if writer.uncommitted else {}
+    undated = [own for own in dataset.tile_files if own.is_undated and own.file.name not in unsaved]
+    await ranges.find(view, (file for own in undated for file in own.named()))
+    absent = [own for own in undated if not all(view.inventory.of(file.name) for file in own.named())]
     found, options = await view.cluster.host.threads.compute(
-        lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None)
+        lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None, absent=absent)
     )
     view.spec = traces.having_read(writer.record, view.spec, dataset.version)
     await complete_options(view, options, dataset.options)

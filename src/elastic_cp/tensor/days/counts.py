@@ -34,6 +34,15 @@ class DayCounts(msgspec.Struct, frozen=True, array_like=True):
         return DayCounts(added(self.incomplete, other.incomplete), rows, self.uncounted | other.uncounted)
 
 
+def last_usual_day(rows_by_day: Mapping[int, int], today: int) -> int:
+    """The last with a tenth of a usual day's rows, since gates with wrong clocks give a few of any date."""
+    days = {day: rows for day, rows in rows_by_day.items() if day != UNDATED and rows > 0}
+    sizes = np.sort(list(days.values()))
+    median = sizes[sizes.cumsum().searchsorted(sizes.sum() / 2)] if days else 0
+    usual = [day for day, rows in days.items() if 10 * rows >= median]
+    return max([day for day in usual if day <= today + 1] or usual, default=UNDATED)
+
+
 def marks(days: Array, is_dropped: Array | bool) -> Array:
     """Each tells a row's day, and whether `--drop-incomplete` took it, or a `--where` whose cell it lacks.
 

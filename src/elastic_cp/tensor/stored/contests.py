@@ -42,8 +42,12 @@ class Outcome(msgspec.Struct, frozen=True):
     """The file's rows have won, and had lost before."""
     doubted: list[tuple[int, int, int]] = []
     """The file's rows of this day would change what counts, and no hash tells if they lost before."""
+    removing: list[tuple[int, int, int]] = []
+    """Its rows of this dropped day remove kept ones, and nothing suggests that they ever came before."""
     hashed: list[tuple[int, int]] = []
     """The file's rows have lost to different ones, of any file."""
+    written: list[tuple[int, int]] = []
+    """They were written to the next version's tiles."""
 
     @staticmethod
     def total(parts: Sequence["Outcome"]) -> "Outcome":
@@ -138,10 +142,15 @@ class Contest:
         hasher: Hasher,
         reverts: bool | None,
         read_again: Sequence[int],
+        refilled: Sequence[int],
         unhashed: Unhashed | None,
         are_erased: Callable[[Rows], Array],
     ) -> None:
-        """`ranks` has each file's place. `reverts` is what the user has said of the feed."""
+        """`ranks` has each file's place. `reverts` is what the user has said of the feed.
+
+        Some of the files that are read again are `refilled` after a drop, which has taken their hashes.
+        """
+        self._refilled = refilled
         self.remembered: list[LostRows] = []
         """What earlier changes have noted, of the range that is being settled."""
         self.noted: list[LostRows] = []
@@ -253,30 +262,37 @@ class Contest:
         returns = is_unnoted & (held < 0) & is_kept & unhashed.lacks_winners
         replaces = is_unnoted & (held >= 0) & (field.places > held) & ~field.equals(held)
         replaces &= (later >= unhashed.first_day) & (not self._ordering)  # There it loses by its own cell.
-        removes = is_fresh & ~has_lost & self._may_have_left(field, days, is_kept, is_erased, is_marked)
+        removes, is_likely = self._may_have_left(field, days, is_kept, is_erased, is_marked)
+        removes &= is_fresh & ~has_lost
         if unhashed.are_settled:
             return self._first_comers(field, hashes, has_lost | returns | replaces | removes)
-        is_doubted = (returns | replaces | removes) & (field.places == winner)
+        is_doubted = (returns | replaces | removes & is_likely) & (field.places == winner)
         is_doubted |= replaces & (field.files != field.files[winner])
-        self._note(doubted=_counted(is_doubted, field.files, np.where(replaces, earlier, days)))
+        self._note(
+            doubted=_counted(is_doubted, field.files, np.where(replaces, earlier, days)),
+            removing=_counted(removes & ~is_doubted & (field.places == winner), field.files, days),
+        )
         return winner
 
     def _may_have_left(
         self, field: _Field, days: Array, is_kept: Array, is_erased: Array, is_marked: Array
-    ) -> Array | bool:
-        """The rows that would replace a kept one, and whose earlier copy could have left without a trace."""
+    ) -> tuple[Array, Array]:
+        """The rows that would replace a kept one, and whose earlier copy could have left without a trace.
+
+        Then those of which something suggests it: a mark, an erasure, an unload, or a feed with old copies.
+        """
         if not (unhashed := self._unhashed) or self._ordering:
-            return False
+            return np.zeros_like(is_kept), is_kept
         rival = np.where(field.stored < 0, field.last_of(is_kept), field.stored)
         theirs = field.files[rival]
         first, end = unhashed.dropped[theirs].T
-        has_left = (days < unhashed.first_day) & (is_marked[rival] | ((first <= days) & (days < end)))
-        has_left |= is_erased & unhashed.hides_erased[theirs]
-        has_left |= (field.stored >= 0) & np.isin(week_of(days), unhashed.unloaded)
+        is_likely = (days < unhashed.first_day) & is_marked[rival] | is_erased & unhashed.hides_erased[theirs]
+        is_likely |= (field.stored >= 0) & np.isin(week_of(days), unhashed.unloaded)
+        has_left = is_likely | (days < unhashed.first_day) & (first <= days) & (days < end)
         if unhashed.removes_from is not None:
             has_left &= days < unhashed.removes_from
         has_rival = (rival >= 0) & is_kept[rival] & (field.places > rival) & (field.files != theirs)
-        return np.asarray(has_left & has_rival & ~field.equals(rival))
+        return has_left & has_rival & ~field.equals(rival), is_likely | (self._reverts is False)
 
     def _first_comers(self, field: _Field, hashes: Array, has_lost: Array) -> Array:
         """For each row, the place of its key's last that is no old copy, or -1."""
@@ -285,7 +301,8 @@ class Contest:
             np.unique(hashes, return_index=True, return_inverse=True),
         )
         is_old = field.is_new & has_lost & ~field.equals(field.stored)
-        is_old |= is_fresh & (hashes != 0) & (field.run[firsts[kinds]] < field.run)
+        is_unnoted = is_fresh | field.is_new & np.isin(field.files, self._refilled)
+        is_old |= is_unnoted & (hashes != 0) & (field.run[firsts[kinds]] < field.run)
         winner = field.last_of(~is_old)
         # A key that was stored before its week was unloaded must come back.
         return np.where(winner < 0, field.last_of(~is_fresh), winner)

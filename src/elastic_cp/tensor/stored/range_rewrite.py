@@ -1,7 +1,7 @@
 """Makes the new files of one range of hashes: from an add's rows, and from the files that a change replaces.
 
 Each file has rows of one week, from Monday on, so that a window reads and a drop deletes whole files.
-Rows without a date are filed under the first week of 1970, and are dropped with the last day of their add.
+Rows without a date are filed under the first week of 1970, and are dropped with their add's last usual day.
 """
 
 import contextlib
@@ -19,7 +19,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Pool, SpillError, Writer
 from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.days.calendar import date_of
-from elastic_cp.tensor.days.counts import UNDATED
+from elastic_cp.tensor.days.counts import UNDATED, last_usual_day, tallied
 from elastic_cp.tensor.empty_cells import IS_VOID, SPAN
 from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.labelling.labels import Labels
@@ -41,6 +41,7 @@ from elastic_cp.tensor.stored.columns import (
     week_of,
 )
 from elastic_cp.tensor.stored.contests import Contest, Outcome, Unhashed
+from elastic_cp.tensor.stored.copied_days import Copies
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.file_reader import (
     Cut,
@@ -97,8 +98,13 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     reverts: bool | None = None
     """What the user has said: whether the feed takes corrections back."""
     last_day: int = 0
-    """The dataset's, before the change."""
+    """The dataset's last usual one, before the change."""
     unhashed: Unhashed | None = None
+    today: int = 0
+    refilled: dict[int, int] = {}
+    """Some of `again`, each with the day before which its rows are to be stored too."""
+    finds_copies: bool = False
+    """Equal rows are usual, so the matcher looks for days that come again."""
 
     @property
     def long_column(self) -> Column:
@@ -152,6 +158,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     equal_to_stored: list[tuple[int, int, int]]
     sampled: dict[int, int]
     """Both as in the matcher."""
+    copied: list[tuple[int, int, int, int]]
+    """As in `copied_days.py`."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     weeks_of_files: list[tuple[int, int]]
@@ -161,8 +169,6 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     dropped_from: int
     """As in the dataset's record."""
     contests: Outcome
-    rows_written: dict[int, int]
-    """With a key: by the numbers of their files."""
     doubted: list[tuple[str, str]]
     """Columns, each with a label that may be the same as an erased one."""
 
@@ -170,6 +176,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
 class NewRows(NamedTuple):
     labels_of: Callable[[int], Labels]
     buckets: Iterator[Bucket]
+    rows_by_day: Mapping[int, int]
+    """Of all ranges, if some rows may lack their time."""
 
 
 class Ended(NamedTuple):
@@ -208,6 +216,7 @@ class Rewriter:
         low, self._high = ends
         self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
         self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks, plan.form.schema)
+        self._copies = Copies(self._matcher, self._dated) if plan.finds_copies and self._dated else None
         self._matched, self._pool, self._pages = plan.matched_columns, pool, Writer(pool)
         self._file_bytes = file_bytes(plan.stored_rows + plan.form.rows, held_bytes)
         self._lists: dict[int, Labels] = {}
@@ -232,7 +241,14 @@ class Rewriter:
         if plan.ranks is not None:
             hasher = Hasher(plan.form, self._lists, self._dated, plan.salt)
             self._contest = Contest(
-                self._columns, plan.ranks, hasher, plan.reverts, [*plan.again], plan.unhashed, self._erasable
+                self._columns,
+                plan.ranks,
+                hasher,
+                plan.reverts,
+                [*plan.again],
+                [*plan.refilled],
+                plan.unhashed,
+                self._erasable,
             )
         self._whole: dict[int, Portion] = {}
         """By file, those of the present range that have all columns."""
@@ -399,6 +415,7 @@ class Rewriter:
             (own.name, self._lists[at]) for at, own in enumerate(self._columns) if own.role == "quarter"
         )
         timed = [name for name, own in quarters if (own.values % QUARTERS_A_DAY).any()]
+        outcome = self._contest.outcome if self._contest else Outcome()
         return Counts(
             dict(by_day),
             matcher.superseded,
@@ -406,12 +423,12 @@ class Rewriter:
             matcher.equals(),
             sorted((*pair, rows) for pair, rows in matcher.equal_to_stored.items()),
             dict(matcher.sampled),
+            self._copies.counts(self._days) if self._copies else [],
             timed,
             sorted(self._weeks_of_files),
             self._passed_over,
             self._dropped_from,
-            self._contest.outcome if self._contest else Outcome(),
-            dict(self._rows_written),
+            msgspec.structs.replace(outcome, written=sorted(self._rows_written.items())),
             sorted(self._doubted.items()),
         )
 
@@ -423,16 +440,17 @@ class Rewriter:
         return Ended(written, low, high, first_day, int(days.max()))
 
     def _times_of_the_add(self, new: NewRows | None) -> tuple[int, int]:
-        """The code of the last, and the days that they span. Without any, the dataset's last day serves."""
+        """The code of its last day, and the days that it spans, which are none if it has no times."""
         if not self._dated:
             return 0, 0
         listed = self._lists[self._dated]
         quarters = listed.values[: len(new.labels_of(self._fields[self._dated])) if new else None]
-        if not len(codes := np.flatnonzero(quarters)):
-            last = Labels(np.array([self._plan.last_day * QUARTERS_A_DAY]))
-            self._lists[self._dated], (_, codes) = common_codes([listed, last])
-            return int(codes[0]), 0
-        return int(codes[quarters[codes].argmax()]), int(np.ptp(quarters[codes] // QUARTERS_A_DAY)) + 1
+        days = (new and new.rows_by_day) or tallied(quarters // QUARTERS_A_DAY)
+        last = last_usual_day(days, self._plan.today) or self._plan.last_day
+        self._lists[self._dated], (_, codes) = common_codes(
+            [listed, Labels(np.array([last * QUARTERS_A_DAY]))]
+        )
+        return int(codes[0]), last + 1 - min(days.keys() - {UNDATED}, default=last + 1)
 
     def _weeks_of(self, rows: Rows) -> Numbers:
         """Their places among the weeks."""
@@ -467,7 +485,11 @@ class Rewriter:
             is_wanted[file] = [week in weeks for week in self._weeks.tolist()]
         own_weeks = self._weeks_of(rows)
         is_void = rows.columns[VOID] & IS_VOID != 0  # It may have lain in any week.
-        return np.asarray(is_wanted[files, own_weeks] | is_void)
+        ends = np.full(len(is_wanted), np.iinfo(np.int64).min)
+        ends[list(self._plan.refilled)] = list(self._plan.refilled.values())
+        is_early = looked_up(self._days, rows.columns[self._dated] if self._dated else 0) < ends[files]
+        is_early &= rows.columns[VOID] & self._no_date == 0
+        return np.asarray(is_wanted[files, own_weeks] | is_void | is_early)
 
     def _settled(self, new: Rows) -> Rows:
         return self._with_dates(self._matcher.settled(self._matcher.numbered(new)))
@@ -663,7 +685,7 @@ class Rewriter:
             self._merge(winners, stored.rows(group.parts), runs(replaced))
             return
         if tally and has_stored and (own := matcher.candidates(self._still_wanted(tally), self._files)).size:
-            matcher.meet(Rows.union([*matcher.tallied(runs(stored)), own]))
+            (self._copies or matcher).meet(Rows.union([*matcher.tallied(runs(stored)), own]))
         for run in runs(new):
             self._merge(self._with_dates(run), [], ())
             yield
@@ -684,7 +706,7 @@ class Rewriter:
             ).items():
                 self._cancelled[file].append(rows)
         elif stored and not self._contest:
-            self._matcher.meet(*stored)
+            (self._copies or self._matcher).meet(*stored)
         if new:
             given, new = new.size, self._still_wanted(new)
             self._passed_over += given - new.size

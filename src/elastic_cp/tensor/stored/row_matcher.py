@@ -160,7 +160,13 @@ class Matcher:
 
     def meet(self, met: Rows) -> None:
         """Without a key. `met` has stored rows, and then some of the new ones."""
-        self._count_equals(met, each(met.columns[ORIGIN], met.size))
+        self._count_equals(met)
+
+    def owners(self, met: Rows) -> tuple[Array, Array, Array]:
+        """Whether each row is stored; its file, or a new one's first piece; and how many it stands for."""
+        is_stored = (origins := each(met.columns[ORIGIN], met.size)) >= _STORED
+        owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
+        return is_stored, owners, each(self._copies(met), met.size)
 
     def rivals(self, met: Rows) -> dict[int, Array]:
         """With a key: by file, those of the stored rows that share it with a new one."""
@@ -174,9 +180,8 @@ class Matcher:
         columns = [own // 60 if index in self._seconds else own for index, own in enumerate(rows.columns)]
         return rows._replace(columns=columns)
 
-    def _count_equals(self, met: Rows, origins: Array) -> None:
-        is_stored, copies = origins >= _STORED, each(self._copies(met), met.size)
-        owners = np.where(is_stored, met.columns[FILE], origins >> _ROW_BITS)
+    def _count_equals(self, met: Rows) -> None:
+        is_stored, owners, copies = self.owners(met)
         if self._is_sample:
             self.sampled.update(_sums_by(owners[~is_stored], copies[~is_stored]))
         shared, stored = self._shared(met, is_stored, owners)

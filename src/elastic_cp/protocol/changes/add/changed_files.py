@@ -13,6 +13,7 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.add import file_order, files_read_again
@@ -29,7 +30,7 @@ from elastic_cp.protocol.listing.inputs import describe
 from elastic_cp.protocol.listing.readers import in_turns
 from elastic_cp.protocol.load.repeats import SumRows
 from elastic_cp.protocol.windows.parts import Parts
-from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored import facts, key_sums, schemas, sums
 from elastic_cp.tensor.stored.columns import columns_of, stored_form
@@ -63,13 +64,16 @@ async def with_their_rows(
     named: Mapping[int, Source],
 ) -> set[int]:
     """Those of the files, by number. The add has all the `named`."""
-    sources = list(changed.values())
-    comparison = await _comparison(view, dataset, notes, sources)
-    read, stored = await both(comparison.of_files(sources), comparison.of_tiles(Summed(list(changed))))
-    same = set()
-    for (at, source), ours, theirs in zip(changed.items(), read, stored, strict=True):
-        if ours == theirs or await comparison.by_key(at, source, named):
-            same.add(at)
+    same, ends = set(), files_read_again.to_refill(dataset, notes.added, changed)
+    for end in {ends.get(at) for at in changed}:
+        files = {at: source for at, source in changed.items() if ends.get(at) == end}
+        own = await _comparison(
+            view, replace(dataset, before=date_of(end)) if end else dataset, notes, [*files.values()]
+        )
+        read, stored = await both(own.of_files([*files.values()]), own.of_tiles(Summed([*files])))
+        for (at, source), ours, theirs in zip(files.items(), read, stored, strict=True):
+            if ours == theirs or await own.by_key(at, source, named):
+                same.add(at)
     return same
 
 
@@ -158,7 +162,7 @@ class _Comparison:
 
     async def _listed(self, source: Source, keys: Array, unloaded_weeks: tuple[int, ...] = ()) -> Array:
         """As `sums.listed` has them."""
-        absent = msgspec.structs.replace(self._absent, unloaded_weeks=unloaded_weeks)
+        absent = replace(self._absent, unloaded_weeks=unloaded_weeks)
         _, found = await self._read([source], absent, Wanted(0, keys=keys))
         return np.concatenate(list(found.values()), axis=1)
 

@@ -4,13 +4,14 @@ Rules:
 - A file's place is fixed at its add: by its path, or with `--order added` after all earlier files.
 - A table has no path. It comes after all that was added before it, and before all that is added later.
 - An add that would bring back a row which has lost is refused, until the user says whether the feed reverts.
-- So is one with a row that may have lost where no hash was kept, until the user decides.
+- So is one with a row that may have lost where no hash was kept, until the user decides. A row that moves a
+  tap into a dropped day is a correction, unless something suggests that it is old.
 - Until an order is said, so is an add in which a stored file has another name by which other rows count.
 """
 
 import posixpath
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Sequence, Set
 from datetime import date
 
 import numpy as np
@@ -56,12 +57,10 @@ def winners(files: Sequence[Added], number: int, *, by_column: bool) -> list[int
     return sorted(found - {number})
 
 
-def with_outcome(
-    files: Sequence[Added], stored: int, outcome: Outcome, written: Mapping[int, int]
-) -> list[Added]:
-    """The first so many `files` were `stored` before the add, which has `written` so many rows of each."""
+def with_outcome(files: Sequence[Added], stored: int, outcome: Outcome) -> list[Added]:
+    """The first so many `files` were `stored` before the add."""
     noted, rivals = list(files), defaultdict(set)
-    repeats, origins = Counter[int](), defaultdict(list)
+    repeats, origins, written = Counter[int](), defaultdict(list), dict(outcome.written)
     for loser, winner, _ in (*outcome.repeated, *outcome.corrected, *outcome.outdated):
         rivals[loser].add(winner)
     corrected = {loser for loser, _, _ in outcome.corrected}
@@ -137,8 +136,18 @@ def noted(notes: Notes, outcome: Outcome, days: Iterable[int]) -> Notes:
     return replace(notes, first_day=first_day, has_corrections=notes.has_corrections or bool(outcome.hashed))
 
 
-def _question_of_days(files: Sequence[Added], outcome: Outcome, before: int) -> InputError:
-    numbers, days, rows = zip(*outcome.doubted, strict=True)
+def _doubted(files: Sequence[Added], outcome: Outcome) -> list[tuple[int, int, int]]:
+    """With the `removing` rows of old files: those in which most rows are dropped or repeat stored ones."""
+    news = Counter(dict(outcome.written))
+    for _, winner, rows in outcome.repeated:
+        news[winner] -= rows
+    for at, _, rows in outcome.removing:
+        news[at] += rows
+    return outcome.doubted + [own for own in outcome.removing if 2 * news[own[0]] <= files[own[0]].file.rows]
+
+
+def _question_of_days(files: Sequence[Added], doubted: Iterable[tuple[int, ...]], before: int) -> InputError:
+    numbers, days, rows = zip(*doubted, strict=True)
     names, first = some([files[at].name(at) for at in sorted({*numbers})]), date_of(min(days))
     return InputError(
         f"{names} would change {sum(rows):,} rows, of {first} to {date_of(max(days))}. The dataset keeps no "
@@ -157,8 +166,8 @@ async def refuse_doubts(
     if (options := view.spec.options).order is None:
         gone = await _gone_rivals(view, inputs, files, stored, outcome)
         await view.cluster.host.threads.compute(lambda: _refuse_other_names(files, stored, outcome, gone))
-    if outcome.doubted and not options.allow_overlap:
-        raise _question_of_days(files, outcome, dataset.unhashed_before)
+    if not options.allow_overlap and (doubted := _doubted(files, outcome)):
+        raise _question_of_days(files, doubted, dataset.unhashed_before)
     for at, rows in () if options.allow_overlap else sorted(outcome.reverted, key=lambda own: -own[1]):
         raise question_of_reverts(
             f"{files[at].name(at)} has {rows:,} rows that were corrected since they first came"

@@ -5,10 +5,13 @@ Rules:
 - A row that is no longer stored must still supersede its key. So beside a file whose rows are to be stored,
   each later file that may have such a row is read again. With `--order COLUMN` no file is later, so only
   those that are known to have superseded some of its rows are.
-- A week is back once those files are read, or once other files have given each day as many rows as it had.
+- A week is back once those files are read, once other files have given each day as many rows as it had, or
+  on the user's word.
+- After a drop is taken back, each file is read again when it is next named, for its rows of those days.
 """
 
 from collections.abc import Collection, Sequence
+from datetime import date
 
 from msgspec.structs import replace
 
@@ -18,8 +21,14 @@ from elastic_cp.protocol.changes.add.paths import feed_of, named_by
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import some
+from elastic_cp.tensor.days.calendar import day_of
+from elastic_cp.tensor.days.counts import UNDATED
 from elastic_cp.tensor.source import BY_ADD, InputOptions
 from elastic_cp.tensor.stored.columns import week_of
+from elastic_cp.tensor.stored.range_rewrite import Plan
+
+LATE_SHARE = 0.1
+"""A day that has grown by more while it was unloaded may have another feed's rows, and not its own."""
 
 
 def without_week(dataset: DatasetRecord, week: int, added: Sequence[Added]) -> DatasetRecord:
@@ -39,6 +48,21 @@ def without_week(dataset: DatasetRecord, week: int, added: Sequence[Added]) -> D
     )
 
 
+def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple[DatasetRecord, Notes]:
+    """The same objects unless that day was dropped."""
+    if not (first and dataset.before and first < dataset.before):
+        return dataset, notes
+    end = day_of(dataset.before)
+    added = (replace(own, lacks_before=max(own.lacks_before or end, end)) for own in notes.added)
+    return replace(dataset, before=first), replace(notes, added=tuple(added))
+
+
+def to_refill(dataset: DatasetRecord, added: Sequence[Added], numbers: Collection[int]) -> dict[int, int]:
+    """Those that lack rows since a drop was taken back, each with the first day that it has."""
+    first = day_of(dataset.before or date.min)
+    return {at: end for at in numbers if (end := added[at].lacks_before) and end > first}
+
+
 def to_read(
     dataset: DatasetRecord,
     notes: Notes,
@@ -53,9 +77,11 @@ def to_read(
     it too, so it holds up only a late file of its own feed.
     """
     added, lacking = notes.added, dataset.lacking
-    restored = lacking.intersection(given)
+    restored = lacking.intersection(given).union(to_refill(dataset, added, given))
     if not ((new or restored) and dataset.schema and dataset.schema.key):
         return sorted(restored)
+    if dataset.reverts is False and to_refill(dataset, added, given) and not options.allow_overlap:
+        _require_the_corrected(dataset, added, given)
     paths = [] if options.order == BY_ADD else list(new)
     paths = sorted([*paths, *(added[at].place for at in restored if not added[at].follows_earlier)])
     first_table = min((at for at in restored if added[at].is_table), default=len(added))
@@ -96,6 +122,17 @@ def to_read(
     return sorted(restored | (rivals.keys() & given))
 
 
+def _require_the_corrected(dataset: DatasetRecord, added: Sequence[Added], given: Collection[int]) -> None:
+    """The drop took their hashes, so only their rows tell an old copy from a correction."""
+    first = week_of(day_of(dataset.before or date.min))
+    for at in to_refill(dataset, added, {*range(len(added))} - {*given}):
+        if added[at].is_corrected and max(added[at].weeks or [first]) >= first:
+            raise InputError(
+                f"{added[at].name(at)} has rows that were corrected and then dropped, so only it can tell "
+                "their old copies. Name all files of those days in this add, or say --allow-overlap"
+            )
+
+
 def incomplete(dataset: DatasetRecord, notes: Notes) -> set[int]:
     """The files that may have a row that supersedes its key, and is no longer stored."""
     may_be_any, count = notes.erases_outside_key(dataset), len(notes.added)
@@ -111,8 +148,25 @@ def with_weeks(files: Sequence[Added], written: Collection[tuple[int, int]]) -> 
     return tuple(noted)
 
 
-def weeks_to_store(dataset: DatasetRecord, numbers: Collection[int]) -> dict[int, list[int]]:
-    return {at: [week for week, own in dataset.unloaded.items() if at in own] for at in numbers}
+def weeks_to_store(
+    dataset: DatasetRecord, numbers: Collection[int], added: Sequence[Added] = ()
+) -> dict[int, list[int]]:
+    weeks = {at: [week for week, own in dataset.unloaded.items() if at in own] for at in numbers}
+    for at, end in to_refill(dataset, added, numbers if added else ()).items():
+        # Earlier releases noted no such day, and only a key keeps those rows from counting twice.
+        day, has_key = added[at].undated_day, dataset.schema and dataset.schema.key
+        if has_key if day is None else day_of(dataset.before or date.min) <= day < end:
+            weeks[at].append(int(week_of(UNDATED)))
+    return weeks
+
+
+def as_read(files: Sequence[Added], stored: int, plan: Plan, last_day: int) -> list[Added]:
+    """The first so many `files` were `stored` before the add, which has this last day."""
+    noted = [*files[:stored], *(replace(own, undated_day=last_day) for own in files[stored:])]
+    for at, weeks in plan.again.items():
+        day = last_day if week_of(UNDATED) in weeks else noted[at].undated_day
+        noted[at] = replace(noted[at], lacks_before=None, undated_day=day)
+    return noted
 
 
 def after(
@@ -137,12 +191,21 @@ def after(
     return replace(dataset, dropped_from=max(ends), unloaded=unloaded, unloaded_rows=rows)
 
 
-def without_refilled(dataset: DatasetRecord) -> DatasetRecord:
-    """A week that has come back from a new export no longer waits for its old files."""
-    weeks = {int(week_of(day)) for day in dataset.unloaded_rows}
-    differing = dataset.unloaded_rows.items() ^ dataset.rows_by_day.items()
-    if not (back := weeks - {week_of(day) for day, _ in differing}):
-        return dataset
+def without_refilled(dataset: DatasetRecord, erased: int, said: int | None) -> DatasetRecord:
+    """A week that has come back from a new export no longer waits for its old files.
+
+    Late rows may have joined it, and so many of the add's rows were of `erased` labels.
+    """
+    back = {said}
+    for week in {int(week_of(day)) for day in dataset.unloaded_rows}:
+        days = [
+            (rows, dataset.rows_by_day.get(day, 0))
+            for day, rows in dataset.unloaded_rows.items()
+            if week_of(day) == week
+        ]
+        are_alike = all(0 < now <= (1 + LATE_SHARE) * then for then, now in days)
+        if are_alike and sum(max(0, then - now) for then, now in days) <= erased:
+            back.add(week)
     return replace(
         dataset,
         unloaded={week: own for week, own in dataset.unloaded.items() if week not in back},

@@ -65,7 +65,9 @@ async def judge(
     if inputs.schema.key or not new.equal_rows_are_usual:
         equals = Equals.total([own.equals for own in counts])
         await row_checks.refuse_repeats(view, inputs, equals, replies[0].unsent, no_key=new.no_key)
-    if not inputs.schema.key and intent.guards_overlaps:  # Merged files meet the new rows in any case.
+    if not inputs.schema.key and intent.guards_overlaps(
+        inputs.schema
+    ):  # Merged files meet the new rows in any case.
         await view.cluster.host.threads.compute(
             lambda: overlaps.refuse_stored_rows(new.name, inputs, earlier, counts)
         )

@@ -46,30 +46,6 @@ def planned(
     return columns, change.before
 
 
-def is_reopened(dataset: DatasetRecord, change: Change, today: date) -> bool:
-    """Whether the change corrects a date that has shut the dataset."""
-    if not (change.before and dataset.before):
-        return False
-    yes = change.yes or change.dry_run
-    return drops.reopens(dataset.name, change.before, dataset.before, _days(dataset), today, yes=yes)
-
-
-def without_rows(dataset: DatasetRecord) -> DatasetRecord:
-    """What a reopened dataset begins from. It keeps its columns, its options and its erasures."""
-    return replace(
-        dataset,
-        before=None,
-        tile_files=(),
-        lost_files=(),
-        noted_unhashed=0,
-        removes_from=None,
-        rows_by_day={},
-        dropped_from=0,
-        unloaded={},
-        unloaded_rows={},
-    )
-
-
 def check(dataset: DatasetRecord, change: Change, columns: Schema, gains: Sequence[Mapping[int, int]]) -> int:
     """Refuses a mistyped drop, and returns the stored days that go. `gains` are the ranges' rows by day."""
     gained = Counter[int]()

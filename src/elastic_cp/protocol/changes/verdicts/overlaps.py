@@ -2,7 +2,7 @@
 
 An add is refused if over `SUSPECT_SHARE` of a new file's rows equal stored ones, or as many as that share of
 one stored file. Nothing excuses such rows but the user's word, since no evidence tells a rider's second tap
-from the first one sent again.
+from the first one sent again. Where equal rows are usual, only a day that comes again is refused.
 """
 
 from collections import Counter
@@ -13,7 +13,9 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.load import shuffle_steps
+from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.repeats.shared_rows import SUSPECT_SHARE
+from elastic_cp.tensor.stored.copied_days import first_copied
 from elastic_cp.tensor.stored.range_rewrite import Counts
 
 
@@ -40,6 +42,13 @@ def overlap_among(
 
 def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]) -> None:
     files = [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
+    if copied := first_copied(count for own in counts for count in own.copied):
+        new, stored, day, rows = copied
+        raise InputError(
+            f"{files[new].path} repeats {rows:,} rows of {date_of(day)} that dataset {name} has from "
+            f"{added[stored].name(stored)}, each exactly as often, and they would count twice. Leave out the "
+            "days that it has; or say --allow-overlap for this add, if all count"
+        )
     equal, sampled = Counter[tuple[int, int]](), Counter[int]()
     for own in counts:
         equal.update({(piece, stored): rows for piece, stored, rows in own.equal_to_stored})

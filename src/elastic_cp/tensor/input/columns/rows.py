@@ -280,7 +280,8 @@ class _Rows:
         options = self._options
         is_due = options.keeps_times or (options.since and options.until)
         is_filtered = options.where or options.leave_out or (options.unknown and not options.keeps_times)
-        if not (self._dated and self._count and is_due and is_filtered):
+        may_lack_times = options.keeps_times and options.drop_incomplete
+        if not (self._dated and self._count and is_due and (is_filtered or may_lack_times)):
             return Seen()
         by_hour, by_day = counts.tallied(self._dated_seconds() // HOUR_S), Counter[int]()
         for hour, rows in by_hour.items():
