@@ -10,7 +10,8 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Block
-from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.controller import Controller, check_final
+from elastic_cp.model.control.doubts import SPLIT
 from elastic_cp.model.control.tally import Tallier
 from elastic_cp.model.exchange import Plan, Proposal, Report, Verdict
 from elastic_cp.model.losses import loss_named, loss_of
@@ -203,7 +204,7 @@ class Job:
     def restore(self, survivors=()):
         """Starts an epoch from the latest center that the controller allowed to be saved."""
         momenta = {index: self.replicas[index].momentum for index in survivors}
-        (self.center, memory), self._standing = self.saved, {}
+        (self.center, memory), self._standing, self._held = self.saved, {}, {}
         self.controller = ToldController(self.problem, memory, self.setbacks)
         self.replicas = self._map(self._make_replica, range(self.problem.blocks))
         for index, momentum in momenta.items():
@@ -214,12 +215,15 @@ class Job:
         plan, slowdown = self._plan, self.slowdowns.get(index, 1)
         if not plan.passes:
             return self.now + self.exchange_s, index, [None] * len(self.center), Report()
+        self._held[index] = getattr(self.replicas[index], "held", None)
         proposals, report = self.replicas[index].train(plan, self.read(index), lambda: False)
         report = msgspec.structs.replace(report, seconds=report.entries * self.entry_s * slowdown)
         return self.now + report.seconds + self.exchange_s, index, proposals, report
 
     def step(self):
         if not self._plan.passes:  # Late blocks drop their periods.
+            for _, index, *_ in self._arrivals:
+                self.replicas[index].held = self._held[index]
             self._idle, self._arrivals = range(self.problem.blocks), []
         for arrival in self._map(self._train, self._idle):
             heapq.heappush(self._arrivals, arrival)
@@ -238,6 +242,14 @@ class Job:
             return
         self.center = self._merged(decision.rule, proposals)
         self._idle, self._plan, self.verdict = list(reports), decision.plan, decision.verdict
+        if self.verdict is not Verdict.CONTINUE:
+            sums = [sum(np.asarray(rows).sum(axis=0, dtype=float) for rows in each) for each in self.center]
+            is_masked = self.tensor.blocks[0].mask is not None
+            check_final(
+                msgspec.structs.replace(self.problem, is_masked=is_masked),
+                self.controller.memory(),
+                np.array(sums),
+            )
         if decision.may_save:
             self.saved = (self.center, self.controller.memory())
 
@@ -258,8 +270,9 @@ class Job:
 
     @property
     def has_rested(self):
-        """Whether it ended at rest. A log link on split slices then says STOPPED, and any other CONVERGED."""
-        if loss_of(self.problem).log_link and not self.problem.has_private_slices:
+        """Whether it ended at rest. On split slices some fits then say STOPPED, and all others CONVERGED."""
+        is_faint = self.controller._running.doubt == SPLIT
+        if (loss_of(self.problem).log_link or is_faint) and not self.problem.has_private_slices:
             return self.verdict is Verdict.STOPPED and self.controller._shows_convergence()
         return self.verdict is Verdict.CONVERGED
 

@@ -40,7 +40,8 @@ def run(controller, report_at, steps=300, blocks=lambda step: range(BLOCKS)):
     """The verdict, and the steps that it took."""
     for step in range(steps):
         present = range(BLOCKS) if controller.plan.barrier else blocks(step)
-        decision = controller.step(dict.fromkeys(present, report_at(step)), float(step))
+        each = Report(mass=np.ones(2)) if controller.plan.closes else report_at(step)
+        decision = controller.step(dict.fromkeys(present, each), float(step))
         if decision.verdict is not Verdict.CONTINUE:
             return decision.verdict, step + 1
     return Verdict.CONTINUE, steps
@@ -56,7 +57,8 @@ def test_a_fit_that_is_out_of_time_before_it_trains_still_ends_on_the_final_refi
 
 
 def test_a_flat_loss_converges_at_once():
-    assert run(controller_for(), lambda _: report()) == (Verdict.CONVERGED, 3)
+    """Two rounds, the closing step and the last refit."""
+    assert run(controller_for(), lambda _: report()) == (Verdict.CONVERGED, 4)
 
 
 @pytest.mark.parametrize(("gain", "verdict"), [(1e-4, Verdict.CONTINUE), (2e-5, Verdict.CONVERGED)])
@@ -211,7 +213,9 @@ def test_a_block_that_was_late_is_not_waited_for_again():
 def test_a_recovery_keeps_the_verdict_that_was_reached():
     controller = controller_for()
     run(controller, lambda _: report(), steps=2)
-    assert controller.stage is Stage.FINISH
+    assert controller.stage is Stage.FINISH and controller_for(controller.memory()).plan.closes
+    assert run(controller_for(controller.memory()), lambda _: report()) == (Verdict.CONVERGED, 2)
+    run(controller, lambda _: report(), steps=1)
     assert run(controller_for(controller.memory()), lambda _: report()) == (Verdict.CONVERGED, 1)
 
 
@@ -245,11 +249,13 @@ def test_a_groups_pace_counts_for_less_only_if_it_is_falling(power, verdict):
 def test_a_last_refit_that_was_guessed_ends_the_fit_only_if_its_own_gauge_shows_rest(last_gain, verdict):
     controller, explained = controller_for(), 1 + np.cumsum([0, 1e-3, 1e-4, last_gain])
     run(controller, lambda step: report(explained[step]), steps=3)
+    assert controller.plan.closes
+    run(controller, lambda _: report(), steps=1)
     assert controller.plan.final and controller.plan.progress_estimate
     assert not controller_for(controller.memory()).plan.final
     assert run(controller, lambda _: report(explained[3], stride=0.0), steps=1)[0] is verdict
     if verdict is Verdict.CONTINUE:
-        creeping = run(controller, lambda step: report(explained[3] + 1e-4 * step), steps=2)
+        creeping = run(controller, lambda step: report(explained[3] + 1e-4 * min(step, 1)), steps=3)
         assert creeping[0] is Verdict.CONTINUE and not controller.plan.refit
 
 
@@ -289,7 +295,7 @@ def test_two_flat_rounds_after_a_recovery_complete_the_window():
 @pytest.mark.parametrize("memory", [None, WITHOUT_A_GUESS])
 def test_a_rest_is_no_convergence_once_a_block_has_reported_giants_that_drown_the_others(memory):
     def report_at(step):
-        return report(1 + 1e-3 * (1 - 0.1**step), drowned=not step)
+        return report(1 + 1e-3 * (1 - 0.1**step), doubt="drowned" * (not step))
 
     assert run(controller_for(memory), report_at)[0] is Verdict.STOPPED
 

@@ -39,10 +39,10 @@ def test_a_faint_table_converges_at_its_optimum(mean, contrast, settings):
 
 @pytest.mark.parametrize("loss", ["poisson", "gamma"])
 @pytest.mark.parametrize("grid", [(2, 2, 1), (1, 2, 2)])
-def test_a_faint_table_converges_at_its_optimum_where_blocks_share_its_slices(loss, grid):
+def test_a_faint_table_rests_near_its_optimum_and_is_stopped_where_blocks_share_its_slices(loss, grid):
     means, data = table(1e11, 0.005)
     job = fitted(data, grid, most_exchanges=200, rank=3, loss=loss)
-    assert job.verdict is Verdict.CONVERGED and job.fit() > 0.98 * fit_of(job, data, means)
+    assert job.has_rested and job.verdict is Verdict.STOPPED and job.fit() > 0.98 * fit_of(job, data, means)
 
 
 def test_rayleigh_finds_faint_patterns_beyond_the_scale_that_the_null_model_lacks():

@@ -133,7 +133,7 @@ def test_a_cold_fit_estimates_passes_but_does_not_rest_on_the_first(long_passes,
         tensor = masked.with_mask(random.poisson(means * seen), seen, dark_modes, (3, 1, 1))
     monkeypatch.setattr(budget, "LEAST_SHARE_ENTRIES", 1)
     plans = plans_of(job := job_on(tensor, rank=4))
-    whole = [plan for plan in plans if plan.share == 1 and not plan.refit]
+    whole = [plan for plan in plans if plan.share == 1 and not (plan.refit or plan.closes)]
     assert whole[0].anchor and whole[1].estimated and len(whole) >= 3
     assert dark_modes or all(plan.estimated for plan in whole[1:])
     monkeypatch.setattr(controller, "MOST_ESTIMATES", 0)

@@ -133,12 +133,12 @@ def test_a_warm_start_halves_the_exchanges_that_training_alone_would_take():
     assert warm.exchanges <= alone.exchanges / 2
 
 
-def test_a_warm_start_on_the_same_patterns_takes_at_most_five_exchanges():
+def test_a_warm_start_on_the_same_patterns_takes_at_most_five_exchanges_and_the_closing_one():
     drawn = draw_counts([draw_factors(SHAPE, RANK, 3)[0], *TRUTH[1:]], 90_000, 4)
     week = Partitioned(*drawn, SHAPE, (4, 1, 1, 1))
     warm = job(week, earlier=job(tensor()).run().factors(), searchers=0).run()
     assert warm.verdict is Verdict.CONVERGED and warm.fit() > 0.999 * job(week).run().fit()
-    assert warm.exchanges <= 5
+    assert warm.exchanges <= 5 + 1 and warm.passes <= 5.01
 
 
 @pytest.mark.parametrize("grid", [(4, 1, 1, 1), (2, 2, 1, 1)])
@@ -282,7 +282,7 @@ def test_every_version_is_usable():
 
 def test_steps_that_leave_blocks_out_rest_where_whole_steps_do():
     slow = job(tensor((10, 1, 1, 1)), rank=RANK - 2, slowdowns={3: 3, 7: 5}).run()
-    assert barriers_in(slow.controller.memory()) <= 3 < slow.exchanges
+    assert barriers_in(slow.controller.memory()) <= 4 < slow.exchanges  # First, gathering, closing, refit.
     whole = job(slow.tensor, rank=RANK - 2, earlier=slow.factors(), method="sync", searchers=0).run()
     assert slow.fit() > 0.999 * whole.fit()
 
@@ -340,8 +340,8 @@ def test_a_growing_share_of_the_slices_saves_passes_and_keeps_a_pattern_that_it_
     monkeypatch.setattr(budget, "LEAST_SLICES_PER_ROW", 6)
     running, shares = job(partitioned, method=method), []
     while running.verdict is Verdict.CONTINUE:
-        shares.append(running.controller.plan.share)
+        shares += [running.controller.plan.share] * (not running.controller.plan.closes)
         running.step()
     assert shares[:2] == [1 / 8, 1 / 8] and shares == sorted(shares) and shares[-2:] == [1, 1]
-    assert running.passes == pytest.approx(sum(shares), abs=0.02) and running.passes < running.exchanges - 2
+    assert running.passes == pytest.approx(sum(shares), abs=0.02) and running.passes < len(shares) - 2
     assert running.verdict is Verdict.CONVERGED and running.fit() > 0.9995 * whole.fit()

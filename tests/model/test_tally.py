@@ -19,7 +19,7 @@ def test_the_sums_follow_every_blocks_latest_gauge(seed):
                 seconds=draw.random(),
                 entries=int(draw.integers(100)),
                 precise=draw.random() < 0.95,
-                drowned=draw.random() < 0.05,
+                doubt="drowned" * (draw.random() < 0.05),
                 progress_estimate=ProgressEstimate(*draw.normal(size=2), draw.normal(size=(2, 3)))
                 if draw.random() < 0.7
                 else None,
@@ -36,7 +36,7 @@ def test_the_sums_follow_every_blocks_latest_gauge(seed):
 
         assert tally.work == {block: (r.entries, r.entries) for block, r in reports.items()}
         assert tally.longest_s == max(report.seconds for report in reports.values())
-        assert tally.drowned == any(report.drowned for report in reports.values())
+        assert bool(tally.doubt) == any(report.doubt for report in reports.values())
         assert tally.precise == all(report.precise for report in reports.values())
         assert tally.mass == pytest.approx(sum(report.mass for report in reports.values()))
         for field in ("loss", "null", "groups"):

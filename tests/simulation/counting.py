@@ -77,6 +77,7 @@ def numerics(witness, spend):
         objective=objective,
         held_out=held_out,
         gain_afresh=gain_afresh,
+        check_final=lambda *_: None,
     )
 
 
@@ -287,6 +288,9 @@ class Controller:
 
     def put_off(self, seconds):
         self._deadline += seconds
+
+    def train_on(self):
+        pass
 
     def finish(self):
         self.plan = Plan(barrier=True, refit=True, final=True)

@@ -27,6 +27,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Announce the exchange while its parts are on their way, as behind a barrier."""
     anew: bool = False
     """With `barrier`: propose the block's whole part of the center, and not the change in that part."""
+    closes: bool = False
+    """With `anew`: propose the block's counts as they stand, so that the final shared rows are their sum. A
+    worker that has not yet counted its block makes a whole pass first."""
     refit: bool = False
     """Fit every row of the slice mode, and leave the other modes alone. The passes do not apply."""
     final: bool = False
@@ -43,7 +46,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The period's length in passes over the block, unless the user gave a period. With none, the step
     only gathers late blocks, which drop the period that they are in."""
     mass: tuple[float, ...] = ()
-    """Poisson, with two passes: each component's count in the center."""
+    """Poisson, with two passes or with `final`: each component's count in the center."""
+    unsure: float = 0.0
+    """With `final`: the sum of the blocks' `Report.unsure`."""
     step: float = 1.0
     """Multiplies the replica's own step size. Halved at each plateau, until the replica is precise."""
     caution: float = 1.0
@@ -109,15 +114,16 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """How many synchronous passes would move the center as far as this period does."""
     precise: bool = True
     """Whether such periods converge where synchronous passes do, so that a smaller step gains nothing."""
-    drowned: bool = False
-    """Whether giant slices keep the steps from fitting the others, so that a stationary point is no
-    convergence.
-    """
+    doubt: str = ""
+    """Of a last refit: why a stationary point is no convergence, if the block knows a reason."""
     finite: bool = True
     """False if a proposal holds a NaN or an infinity."""
     progress_estimate: ProgressEstimate | None = None
     mass: np.ndarray | None = None
     """Poisson: what the proposal adds to each component's count."""
+    unsure: float = 0.0
+    """Poisson: at most so many of the block's counts are missing from their labels, since samples or the
+    model stand in for them. None are after a whole pass."""
     spread: float = 0.0
     """Poisson: the squared distance from the period's start to where the block alone would go."""
     moved: float = 0.0
@@ -167,6 +173,8 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True):
     verdict: Verdict = Verdict.CONTINUE
     may_save: bool = True
     """Whether the center after this step is worth keeping as a version."""
+    has_guess: bool = False
+    """Whether it holds a guess of a lost block's counts. Training may go on from it, but it is not saved."""
     doubt: str | None = None
     """With STOPPED, for the user: why a stationary point would prove nothing."""
 

@@ -105,7 +105,10 @@ class Replay:
         late = self._sequences.keys() - {event["block"] for event in events["work"] if event["goes_on"]}
         self._guessed = late if self.goes_on and len(late) > 1 else set()
         """The blocks that may share their counts with another lost one, until their next exchange."""
-        self._guessed_at = {}
+        self._guessed_at, self._ratio = {}, 1.0
+        self._last_read = {}
+        """The rows of private shards that steps have rescaled since. An epoch resumes from those."""
+        self._shared = {shard for event in events["serve"] for shard in event["shared"]}
         self._parts, self._staged_at = {}, {}
         self._standing = defaultdict(dict)
         self._reads = defaultdict(list)
@@ -135,7 +138,7 @@ class Replay:
 
     def check_resumed(self, earlier):
         """`earlier` are the replays since the latest version's."""
-        shared = {shard for event in self._events["serve"] for shard in event["shared"]}
+        shared = self._shared
 
         def differing(rows):
             return {
@@ -212,14 +215,16 @@ class Replay:
             for block in (block for block, its_step in admitted.items() if its_step == step):
                 self._check_reads(block, self._sequences[block])
                 self._findings.seen["blocks that joined late"] += 1
-            self._guessed_at[step] = guessed = guessed - {block for block, _ in exchanges[step]}
-            self._check_mass(Rule(**rules[step]), step, may_estimate=bool(guessed))
-            self.history[step] = (dict(self.rows), dict(self._sequences))
+            counted = {each[0] for each in exchanges[step] if each[0] in guessed and self._proposes(*each)}
+            self._guessed_at[step] = guessed = guessed - counted
+            self._check_mass(Rule(**rules[step]), step, has_guess=bool(guessed), replaces_one=bool(counted))
+            self.history[step] = (self.rows | self._last_read, dict(self._sequences))
             yield step
 
     def check_saved(self, manifest, stored):
         rule, version = "P2 a version is the center as of one step", f"version {manifest['version']}"
         self._require(dict(enumerate(manifest["sequences"])) == self._sequences, rule, f"{version} miscounts")
+        self._require(abs(self._ratio - 1) < 1e-3, ONCE, f"{version} has {self._ratio} of them")
         center = self.as_stored(self.rows)
         for shard, file in enumerate(manifest["files"].items()):
             found, rows = stored.get(file), center.get(shard)
@@ -265,7 +270,13 @@ class Replay:
             self._sequences[block] = sequence
             for shard in self._shards_of[block]:
                 parts[shard].append((block, sequence, shard))
+        for shard in self.rows.keys() - parts.keys() if rule.mass is not None else ():
+            if rows := self.rows[shard]:
+                self.rows[shard] = {mode: self._rescaled(rule, mode, own) for mode, own in rows.items()}
+                if shard not in self._shared:
+                    self._last_read.setdefault(shard, rows)
         for shard, names in parts.items():
+            self._last_read.pop(shard, None)
             latest = {name[0]: name for name in names}
             self._standing[shard] = self._standing[shard] | latest if rule.standing else {}
             names = list((self._standing[shard] or latest).values())
@@ -282,6 +293,14 @@ class Replay:
             }
         for block, sequence in exchanges:
             self._check_reads(block, sequence)
+
+    def _rescaled(self, rule, mode, rows):
+        """A shard that a step does not touch keeps its counts."""
+        is_counts = mode == self._problem.slice_mode or mode in self._problem.fixed
+        return rows if is_counts else rows * (rule.mass[0] / rule.mass[1]).astype(np.float32)
+
+    def _proposes(self, block, sequence):
+        return any(self._parts.get((block, sequence, shard)) for shard in self._shards_of[block])
 
     def _proposals(self, shard, mode, names):
         """By where they were staged, the owner first. In another order, 256 can round 1.5e-6 apart."""
@@ -314,18 +333,22 @@ class Replay:
             rows = rows | {mode: np.vstack([rows[mode][flags], rest])}
         return has_sketch(rows, event["sketch"])
 
-    def _check_mass(self, rule, step, *, may_estimate):
+    def _check_mass(self, rule, step, *, has_guess, replaces_one):
         """A block whose counts were added again, or taken out, would change the center's total.
 
-        Blocks that were lost together share their counts by a guess, whose error shows from the first one's
-        exchange until the last one's.
+        Blocks that were lost together share their counts by a guess. Only a step that replaces such a share
+        may change the total. It is right again after the last of those, and in every saved version.
         """
         problem = self._problem
         is_plain = problem.has_private_slices and not (problem.is_masked or problem.settings.ridge)
         if rule.mass is not None and is_plain and problem.settings.method == "elastic":
-            ratio = float(np.sum(rule.mass[1])) / problem.totals.total
-            allowed = 0.5 / len(self._sequences) if may_estimate else 1e-3
-            self._require(abs(ratio - 1) < allowed, ONCE, f"step {step} has {ratio} of them")
+            before, self._ratio = np.sum(rule.mass, axis=1) / problem.totals.total
+            is_between = has_guess and not rule.anew
+            if is_between and replaces_one:
+                is_right = abs(self._ratio - 1) < 0.5 / len(self._sequences)
+            else:
+                is_right = abs(self._ratio - (before if is_between else 1)) < 1e-3
+            self._require(is_right, ONCE, f"step {step} has {self._ratio} of them")
 
     def _require(self, holds, rule, detail):
         self._findings.require(holds, rule, f"{self._name}: {detail}")

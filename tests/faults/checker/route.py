@@ -6,13 +6,16 @@ An epoch whose workers go on from an earlier one's is judged with that one's ste
 
 from collections import defaultdict
 
+import msgspec
 import numpy as np
 
+from elastic_cp.model.problem import Problem
 from tests.faults.checker.center import first_step, goes_on
 
 HORIZON = 200
 MOST_GAIN = 0.01
 """Of what is explained, in `HORIZON` passes at the last rounds' pace."""
+BUILT_ANEW = "the final shared rows are built anew from every block's counts"
 KINDS = ("serve", "work", "staged", "announced", "step", "sealed")
 
 
@@ -38,6 +41,8 @@ def check(record, ledger, findings):
         name, step = f"job {job}, version {version}", latest["step"]
         epoch = runs[job, commit["run"], latest["rank"]].get(latest["epoch"])
         findings.require(epoch and epoch.is_final_refit(step), "the last step refits every block", name)
+        if epoch and epoch.is_summed and not repeated:
+            findings.require(epoch.is_built_anew(epoch._ending(step)[0]), BUILT_ANEW, name)
         if latest["outcome"] == "converged":
             findings.require(
                 epoch and epoch.has_rested(epoch._ending(step)[0]), "a fit converges only at rest", name
@@ -118,13 +123,14 @@ class Epoch:
 
     def _inherited_momenta(self, first):
         """Whether there is to be any. A refit has none, and where one was next the record cannot tell."""
-        if first["refit"] or not first["passes"] or not self._began:
+        if first["refit"] or first["closes"] or not first["passes"] or not self._began:
             return {False}
         found = set()
         for epoch in self._earlier:
             if self._began in epoch._numbers:
                 plan = epoch._plans.get(self._began + 1)
-                found |= {bool(plan["momentum"])} if plan and not plan["refit"] else {False, True}
+                is_training = plan and plan["passes"] and not plan["refit"]
+                found |= {bool(plan["momentum"])} if is_training else {False, True}
         return found
 
     def _before(self, step):
@@ -157,15 +163,31 @@ class Epoch:
             and (before == self._first or self._blocks_of(before) >= self._blocks_of(steps[0]))
         )
 
-    def has_rested(self, step):
-        """Whether only the gathering of late blocks and refits lie between a round at rest and this step."""
+    @property
+    def is_summed(self):
+        problem = msgspec.convert(self._problem, Problem)
+        return problem.settings.is_poisson and problem.settings.method == "elastic"
+
+    def is_built_anew(self, step):
+        """Whether the latest step that moved the shared rows took whole counts from every block."""
         if step == self._first:
-            if self._is_outdone and self._plan(step + 1, "final"):  # It went back to a better version.
+            return not step or any(step in each._steps and each.is_built_anew(step) for each in self._earlier)
+        if self._plan(step, "refit"):
+            return self.is_built_anew(self._before(step))
+        return self._plan(step, "anew") and len(self._blocks_of(step)) == self.blocks
+
+    def has_rested(self, step):
+        """Whether only gathering, closing and refits lie between a round at rest and this step."""
+        if step == self._first:
+            is_ending = self._plan(step + 1, "final") or self._plan(step + 1, "closes")
+            if self._is_outdone and is_ending:  # It went back to a better version.
                 ends = [(epoch, max(epoch._steps, default=0)) for epoch in self._earlier]
                 if any(epoch._plan(end, "final") and epoch.has_rested(end) for epoch, end in ends):
                     return True
             return any(step in epoch._steps and epoch.has_rested(step) for epoch in self._earlier)
-        if self._plan(step, "final") and not self._plan(step, "progress_estimate"):
+        if self._plan(step, "closes") or (
+            self._plan(step, "final") and not self._plan(step, "progress_estimate")
+        ):
             return self.has_rested(self._before(step))
         is_gathering = self._plan(step, "barrier") and not self._plan(step, "progress_estimate")
         return self._is_converged(self._before(step) if is_gathering else step)
@@ -180,7 +202,9 @@ class Epoch:
             [],
         )
         for step in sorted(step for step in self._steps if self._first < step <= last):
-            if self._plan(step, "refit") and not self._plan(step, "progress_estimate"):
+            if self._plan(step, "closes") or (
+                self._plan(step, "refit") and not self._plan(step, "progress_estimate")
+            ):
                 continue
             heard = self._reports[step]
             for block, report in heard.items():

@@ -8,6 +8,9 @@ Every loss and method takes one route:
     TRAIN    local steps, and exchanges with the center        converged, or out of time       FINISH
     FINISH   fit the slice mode to the final shared rows       after one step                the verdict
 
+While `elastic` trains on counts, the center is a running sum of differences. So a closing step comes before
+every last refit. It waits for all blocks, and builds the shared rows anew from the counts of each.
+
 In TRAIN, each round of progress estimates leads to one of these:
 
     the loss rose markedly       drop the momentum; if there was none, halve the caution
@@ -31,7 +34,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model import checks
 from elastic_cp.model.control import cuts
+from elastic_cp.model.control.doubts import OVERFLOWED, SPLIT, UNCONFIRMED
 from elastic_cp.model.control.lateness import SLIGHT, Lateness, LatenessState
 from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.periods import Periods
@@ -95,15 +100,6 @@ MOST_THOROUGH_DRAWN_PASSES = 300
 """If thorough steps must still draw their zeros, their noise may never let every group converge."""
 LEAST_MASS = 1e-9
 """Of the total. A count that is kept up by differences cannot be told from zero below this."""
-DROWNED = "a few labels hold nearly all counts, so the fit may rest far short of the others' patterns"
-SPLIT = (
-    "--grid splits the longest mode's slices among blocks, so the fit may rest short of its optimum with "
-    "--unknown or a log link; omit --grid"
-)
-UNCONFIRMED = (
-    "the tensor has too many empty cells to visit, so the fit may rest short for a few of its slices"
-)
-OVERFLOWED = "the model's rates overflowed, and training could not bring them back"
 
 
 class Stage(enum.Enum):
@@ -139,6 +135,10 @@ class Memory(msgspec.Struct):
     """Whether the fit has seemed to converge beside a late block, so that every step now waits."""
     thorough_from: float | None = None
     """The passes after which sampled steps converged, and thorough ones took over."""
+    mass: tuple[float, ...] = ()
+    """Each component's count, if the shared rows are as one step built them from every block's counts."""
+    unsure: float = 0.0
+    """As in that step's tally."""
 
 
 class Running(msgspec.Struct):
@@ -240,10 +240,13 @@ class Controller:
         if not tally.finite:
             return Decision(rule=rule, plan=done, verdict=Verdict.DIVERGED, may_save=False)
         self._memory.barriers += done.barrier
-        if not done.refit:
+        if done.passes and not done.refit:
             self._running.lost.heard(tally.work)
-        if tally.drowned:
-            self._running.doubt, self._memory.converged = DROWNED, False
+        if done.closes:
+            self.plan = self._timed(self._last_plan(), now)
+            return Decision(rule=rule, plan=self.plan)
+        if tally.doubt:
+            self._running.doubt, self._memory.converged = tally.doubt, False
         is_out_of_time = self._is_out_of_time(tally, now)
         self._running.stopping |= is_out_of_time
         if done.final and done.progress_estimate:
@@ -291,11 +294,11 @@ class Controller:
             self.plan = Plan(barrier=True, passes=0, progress_estimate=False)
         elif self._may_guess(tally):
             self._memory.guessed, self._running.unmeasured = True, 0
-            plan = replace(self._refit_plan(final=True), progress_estimate=True, look=self._has_long_passes())
-            self.plan = self._timed(plan, now)
+            self.plan = self._timed(self._last_plan(look=self._has_long_passes()), now)
         else:
             self.plan = self._timed(self._next_plan(first=done.refit and not done.final), now)
-        return Decision(rule=rule, plan=self.plan, may_save=self.stage is not Stage.START)
+        may_save, has_guess = self.stage is not Stage.START, self._running.lost.leave_a_guess
+        return Decision(rule=rule, plan=self.plan, may_save=may_save, has_guess=has_guess)
 
     def course(self) -> Course:
         """Beside `memory()`, for a fit that `outlives_epochs`."""
@@ -339,6 +342,12 @@ class Controller:
         """Before the first step: only refit the private rows, and give STOPPED."""
         self._memory.stage, self._memory.converged = Stage.FINISH, False
         self.plan = self._next_plan(first=True)
+
+    def train_on(self) -> None:
+        """Before the first step, if private rows were lost. Only EM's refits restore those to their end."""
+        if self.stage is Stage.FINISH and not self._loss.by_counts:
+            self._memory.stage, self._memory.converged = Stage.TRAIN, False
+            self.plan = self._next_plan(first=True)
 
     def memory(self) -> bytes:
         return msgspec.msgpack.encode(
@@ -524,6 +533,15 @@ class Controller:
         gains = self._loss.nonnegative and not self._loss.by_counts and self._problem.has_private_slices
         return self._periods.passes if gains and self._settings.method == "elastic" else 1.0
 
+    def _last_plan(self, *, look: bool = False) -> Plan:
+        """The last refit, or first the closing step. In TRAIN, that refit may yet find more to gain."""
+        memory, is_summed = self._memory, self._is_em and self._settings.method == "elastic"
+        if is_summed and memory.passes and not (memory.mass or look):
+            plan = replace(self._common_plan(), barrier=True, anew=True, progress_estimate=False)
+            return replace(plan, closes=True, pull=self._pull())
+        plan = replace(self._refit_plan(final=True), mass=memory.mass, unsure=memory.unsure)
+        return replace(plan, progress_estimate=self.stage is Stage.TRAIN, look=look)
+
     def _refit_plan(self, *, final: bool) -> Plan:
         return replace(
             self._common_plan(), barrier=True, anew=True, refit=True, final=final, progress_estimate=False
@@ -555,15 +573,19 @@ class Controller:
         before = (
             np.zeros(self._settings.rank) if plan.anew or self._running.mass is None else self._running.mass
         )
-        added = 0 if tally.mass is None else tally.mass
-        self._running.mass = np.maximum(before + added, LEAST_MASS * problem.totals.total)
+        after = before + (0 if tally.mass is None else tally.mass)
+        if self._is_em:
+            checks.require_no_deficit(after, problem.totals.total, "a component's count")
+        self._running.mass = np.maximum(after, LEAST_MASS * problem.totals.total)
+        self._memory.mass = tuple(self._running.mass.tolist()) if plan.anew else ()
+        self._memory.unsure = tally.unsure
         return Rule(anew=plan.anew, mass=np.array([before, self._running.mass]))
 
     def _next_plan(self, *, first: bool) -> Plan:
         """The `first` training of an epoch hears from every block, and later ones build on that."""
         memory, settings = self._memory, self._settings
         if self.stage is not Stage.TRAIN:
-            return self._refit_plan(final=self.stage is Stage.FINISH)
+            return self._last_plan() if self.stage is Stage.FINISH else self._refit_plan(final=False)
         waits = first or memory.confirming or settings.method in ("sync", "average")
         waits |= settings.method == "tied" and self._loss.log_link
         # Few blocks touch a shared slice, and one that is late would hold it fast.
@@ -666,6 +688,12 @@ def barriers_in(memory: bytes) -> int | None:
     """The steps so far that waited for every block. Format 1 did not count them."""
     count: int | None = msgspec.msgpack.decode(memory).get("barriers")
     return count
+
+
+def check_final(problem: Problem, memory: bytes, sums: np.ndarray) -> None:
+    """`sums` are those of the final version's columns, by mode."""
+    if (mass := _recall(memory).mass) and problem.settings.method != "tied":  # That keeps no sum of counts.
+        checks.require_totals(problem, sums, np.array(mass))
 
 
 def _starting_steps(problem: Problem) -> int:

@@ -7,6 +7,8 @@ Rules:
 - A block that was lost before the fit first seemed to converge must exchange again. Later losses do not put
   the end off, since those blocks' counts are as fresh as the evidence.
 - So must a block whose counts are only an estimate.
+
+This only says when the evidence counts. The final center never holds inherited counts (`Plan.closes`).
 """
 
 from collections.abc import Collection
@@ -34,6 +36,10 @@ class LostBlocks(msgspec.Struct):
         if back := {self.since.pop(block) for block in blocks if block in self.since}:
             self.since = {block: ESTIMATED if own in back else own for block, own in self.since.items()}
             self.is_waiting = False
+
+    @property
+    def leave_a_guess(self) -> bool:
+        return ESTIMATED in self.since.values()
 
     def allow_convergence(self, step: int) -> bool:
         """`step` has just measured the center of the step before it."""

@@ -29,7 +29,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     strides: float
     """Each weighed by the entries of its block's pass."""
     precise: bool
-    drowned: bool
+    doubt: str
     finite: bool
     mass: np.ndarray | None
     change: ProgressEstimate | None
@@ -40,6 +40,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """The part of the change that is of earlier turns."""
     restarted: int = 0
     """The entries of the blocks whose new workers gave their first estimate. The change lacks their gain."""
+    unsure: float = 0.0
 
     def before(self, turn: int | None) -> ProgressEstimate | None:
         """The part of the change that is of turns before this one, or the tally's own."""
@@ -59,13 +60,14 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             max(term.longest_s for term in terms),
             sum(term.strides for term in terms),
             all(term.precise for term in terms),
-            any(term.drowned for term in terms),
+            max(term.doubt for term in terms),
             all(term.finite for term in terms),
             np.sum(masses, axis=0) if masses else None,
             add_progress_estimates(term.change for term in terms),
             turn,
             add_progress_estimates(term.before(turn) for term in terms),
             sum(term.restarted for term in terms),
+            sum(term.unsure for term in terms),
         )
 
 
@@ -101,12 +103,13 @@ class Tallier:
             report.seconds,
             report.entries / passes * report.stride,
             report.precise,
-            report.drowned,
+            report.doubt,
             report.finite and (progress_estimate is None or bool(np.isfinite(progress_estimate.loss))),
             report.mass,
             _plus(progress_estimate, last, -1) if progress_estimate and last else progress_estimate,
             report.turn,
             restarted=whole * is_first,
+            unsure=report.unsure,
         )
 
 

@@ -77,8 +77,11 @@ def around(shares: Array, noise: Array) -> Array:
 
 def merge(problem: Problem, rule: Rule, mode: int, center: Array, proposals: Sequence[Proposal]) -> Array:
     """Applies one step to some rows of a mode. Writes none of its inputs."""
-    if not proposals or mode in problem.fixed:
+    if mode in problem.fixed or not (proposals or (rule.mass is not None and mode != problem.slice_mode)):
         return center
+    if not proposals:  # Their counts stay, and the totals that those are shares of have changed.
+        assert rule.mass is not None
+        return mixed((center, rule.mass[0] / rule.mass[1]), threads=problem.threads)
     by_counts = loss_of(problem).by_counts
     if problem.is_private(mode) and (mode == problem.slice_mode or not by_counts):
         return proposals[0].rows

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.control.doubts import DEGENERATE, SPLIT, is_degenerate
 from elastic_cp.model.exchange import Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging.paged import mapped, pieces_of
@@ -16,6 +17,7 @@ from elastic_cp.model.scoring.zeros import AllCells
 from elastic_cp.model.solvers.cells import aligned, denormals_flushed, on_threads
 from elastic_cp.model.solvers.choice import steps_for
 from elastic_cp.model.solvers.chunks import Chunker, other_sizes
+from elastic_cp.model.solvers.ill_conditioned_steps import IllConditionedSteps
 from elastic_cp.model.solvers.steps import LEAST_STEP
 from elastic_cp.model.solvers.units import scaled, unit_of, values_unit
 from elastic_cp.model.training import block_loss, turns
@@ -91,7 +93,7 @@ class GeneralReplica:
         self._tied: list[Array] = []
         self.momentum, self._turn = Momentum(), 0
         self._last_step = self._last_caution = 1.0
-        self._just_refitted = self._is_gauging = False
+        self._just_started = self._is_gauging = False
         self._visited_all = False
         """Whether the latest period did. A row must not be carried on and on without a visit."""
 
@@ -162,9 +164,16 @@ class GeneralReplica:
             passes=budget.passes or plan.passes,
             stride=min(budget.passes, 1) * plan.caution,
             precise=precise,
+            doubt=self._doubt(factors) if plan.final and finite else "",
             finite=finite,
             progress_estimate=progress_estimate,
         )
+
+    def _doubt(self, factors: list[Array]) -> str:
+        if isinstance(self._steps, IllConditionedSteps) and not self._private:
+            return SPLIT
+        may_cancel = self._loss.signed and not self._problem.settings.ridge
+        return DEGENERATE if may_cancel and is_degenerate(factors, self._block.values) else ""
 
     def _progress_estimates_in_passing(self, plan: Plan) -> bool:
         """A period of one whole pass refits every slice anyway.
@@ -227,7 +236,7 @@ class GeneralReplica:
     ) -> list[Array]:
         """Moves the slice mode's rows alone."""
         rows, steps = center[0].copy(), self._steps
-        if plan.final and self._just_refitted:  # Out of time before any training: no shared row has moved.
+        if plan.final and self._just_started:  # Out of time before any training: no shared row has moved.
             return [rows]
         steps.begin(center[1:])
         replicated = steps.refit if plan.final else steps.start_replicated
@@ -245,7 +254,7 @@ class GeneralReplica:
             if steps.end_round(plan.final):
                 break
         budget.spend(len(self._block.values))
-        self._just_refitted = self._private
+        self._just_started = self._private and plan.barrier  # Lost rows are rebuilt outside any step.
         return [rows]
 
     def _keep_weights(self, run: slice) -> None:
@@ -280,7 +289,7 @@ class GeneralReplica:
             ]
             if not budget.more():
                 break
-        self._visited_all, self._just_refitted = budget.passes >= 1, False
+        self._visited_all, self._just_started = budget.passes >= 1, False
 
         pairs = list(zip(others, seen, strict=True))
         if method == "tied":

@@ -18,8 +18,11 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
+from elastic_cp.model import checks
 from elastic_cp.model.block import Array, Block, run_of_slices
+from elastic_cp.model.control.doubts import DROWNED, SPLIT
 from elastic_cp.model.exchange import Counts, Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of
@@ -104,6 +107,16 @@ class Start(NamedTuple):
         return [self.own_sums * self.exposure / (column + TINY) for column in self.sums]
 
 
+class Held(NamedTuple):
+    """The block's part of the center."""
+
+    counts: Counts
+    """By mode."""
+    unsure: float = 1.0
+    """As in a `Report`, but as a part of them."""
+    is_inherited: bool = False
+
+
 class PoissonReplica:
     def __init__(self, problem: Problem, index: int, block: Block, margins: list[Array]) -> None:
         self._problem, self._block, self._margins = problem, block, margins
@@ -124,8 +137,7 @@ class PoissonReplica:
         self._gain = 0.0
         """Over the null model, for each count, by the latest progress estimate."""
         self.momentum, self._turn = Momentum(), 0
-        self._held: dict[int, Array] = {}
-        """By mode: the counts that the center holds for this block."""
+        self.held = Held({})
         self._unproposed: Array | None = None
         """Private rows that the center lacks. A copy's fresh pages would cost more than a short period."""
         self._started: list[Array] = []
@@ -148,11 +160,11 @@ class PoissonReplica:
 
     @property
     def counts(self) -> Counts:
-        return dict(self._held)
+        return self.held.counts
 
     @counts.setter
     def counts(self, counts: Counts) -> None:
-        self._held = dict(counts)
+        self.held = Held(counts, 0.0, is_inherited=True)
 
     def begin_from(self, own: Array) -> None:
         self._unproposed = own
@@ -168,7 +180,12 @@ class PoissonReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
-        mode, starts = self._block.slice_mode, self._block.starts
+        mode, starts, settings = self._block.slice_mode, self._block.starts, self._settings
+        if plan.closes and self.counts and not self.held.is_inherited:
+            whole = [Proposal(self.counts[n]) if n in self.counts else None for n in range(len(factors))]
+            return whole, Report(stride=0.0, mass=self._mass_of(whole), unsure=self.held.unsure * self._total)
+        if counts_afresh := plan.closes or self.held.is_inherited:  # Nothing of a guess may stay.
+            plan, settings = replace(plan, share=1.0), replace(settings, period=None)
         anchor = self._anchor if plan.estimated else None
         # A share is the last slices, since the first are estimated and must not be known by heart.
         first_slice = self._first_of_the_last(self._sampled_part if anchor else plan.share)
@@ -182,7 +199,7 @@ class PoissonReplica:
             batches = 1  # The kernel moves every shared mode between mini-batches.
         if self._block.mask and mode in self._block.mask.modes:
             batches = 1  # A few slices' counts have those slices' gaps, and the replica would learn them.
-        budget = Budget(self._settings, plan, entries, math.ceil(entries / batches), stopped)
+        budget = Budget(settings, plan, entries, math.ceil(entries / batches), stopped)
         center, self._tolerance = self._start(factors), plan.tolerance
         # Private rows are refitted in place, and those that a period does not reach stay as they were.
         own, self._unproposed, self._scored = self._unproposed, None, None
@@ -202,6 +219,7 @@ class PoissonReplica:
             )
             return [None] * len(factors), report
         if plan.refit:
+            self._check_labels(plan, factors)
             self._refit(center, own, budget, plan.final, stopped)
             self._solve_ill_conditioned(center, own, budget)
             if not (self._private or plan.final) and self._is_ill_conditioned:
@@ -213,13 +231,12 @@ class PoissonReplica:
                 )
             self._complete_replicated(center, own)
             finite = bool(np.isfinite(self._scored[1].loss if self._scored else column_sums(own)).all())
-            drowned = plan.final and self._is_drowned(factors)
             refitted = [Proposal(own) if each == mode else None for each in range(len(factors))]
             return refitted, Report(
                 seconds=budget.seconds,
                 entries=budget.done,
                 stride=0.0,
-                drowned=drowned,
+                doubt=self._doubt(factors) if plan.final else "",
                 finite=finite,
                 progress_estimate=progress_estimate,
             )
@@ -265,7 +282,13 @@ class PoissonReplica:
         weight *= SHARE_WEIGHT if plan.share < 1 else self._bears_a_cut if is_cut else 1
         spread = _distance(self._started, self._sampled(counts), center.own_sums) + self._noise
         self._make_room()
-        proposals, mass = self._propose(plan, start, counts, own, weight)
+        is_afresh = counts_afresh and budget.done >= entries
+        unsure = anchor.unsure_part(counts) if anchor else self._unsure_part(plan, budget.passes)
+        proposals = self._propose(plan, start, counts, own, 1.0 if is_afresh else weight, unsure)
+        self.held, mass = (
+            self.held._replace(is_inherited=counts_afresh and not is_afresh),
+            self._mass_of(proposals),
+        )
         if plan.keeps_rows or anchor:
             proposals[mode], self._unproposed = None, own
         return proposals, Report(
@@ -278,9 +301,25 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             progress_estimate=progress_estimate,
             mass=mass,
+            unsure=self.held.unsure * self._total,
             spread=spread,
             moved=moved,
         )
+
+    def _unsure_part(self, plan: Plan, passes: float) -> float:
+        """The most of a period's counts that can be missing from their labels."""
+        if self._settings.method not in ("elastic", "sync") or plan.share < 1:
+            return 1.0
+        return 0.0 if passes % 1 == 0 else 1.0 if plan.mass else 1 / math.ceil(passes)
+
+    def _check_labels(self, plan: Plan, factors: list[Array]) -> None:
+        if plan.mass and not (
+            self._problem.is_masked or self._block.mask
+        ):  # Or the counts include those of unobserved cells.
+            for mode in set(self._shared_modes).difference(self._problem.fixed):
+                observed = by_row(self._block, self._margins)[mode]
+                fitted = np.einsum("jr,r->j", factors[mode], np.array(plan.mass))
+                checks.require_labels(mode, fitted, observed, self._problem.totals.total, plan.unsure)
 
     def _note_progress(self, entries: int, is_cut: bool) -> None:
         """Periods that are cut short go on from each other, and so add up to passes."""
@@ -338,7 +377,7 @@ class PoissonReplica:
         own, shared = factors[self._block.slice_mode], [factors[mode] for mode in self._shared_modes]
         # Any mode's counts have the sums of private rows.
         latest = own if self._unproposed is None else self._unproposed
-        counts = min(self._held.values(), key=len) if self._private and self._held else latest
+        counts = min(self.counts.values(), key=len) if self._private and self.counts else latest
         return Start(
             own, shared, list(map(self._sums, shared)), self._sums(counts) if own_sums is None else own_sums
         )
@@ -358,7 +397,7 @@ class PoissonReplica:
         return mixed(first, second, threads=self._problem.threads)
 
     def _replicated_counts(self, center: Start) -> Array:
-        if (held := self._held.get(self._block.slice_mode)) is not None and self._settings.method != "tied":
+        if (held := self.counts.get(self._block.slice_mode)) is not None and self._settings.method != "tied":
             return held.copy() if self._unobserved is None else np.maximum(held - self._unobserved, 0)
         exposure = center.exposure * self._slices_observed(center) * (self._total > 0)
         return np.asarray(center.own * exposure.astype(np.float32))
@@ -451,15 +490,17 @@ class PoissonReplica:
         self._gain = float((self._nulls - losses).sum() / (self._groups.activity(self._unit).sum() + TINY))
         return ProgressEstimate(float(losses.sum()), float(self._nulls.sum()), groups.astype(np.float32))
 
-    def _is_drowned(self, factors: list[Array]) -> bool:
+    def _doubt(self, factors: list[Array]) -> str:
         if self._settings.rank == 1 or not self._total:
-            return False
+            return ""
         block, margins = self._block, self._margins
-        return (
+        if (
             is_drowned(self._problem, block, margins)
             or is_drowned_by_several_modes(block, margins, factors)
             or misses_light_counts(block, factors)
-        )
+        ):
+            return DROWNED
+        return SPLIT if not self._private and self._is_ill_conditioned else ""
 
     @functools.cached_property
     def _rough_nulls(self) -> Array:
@@ -665,13 +706,13 @@ class PoissonReplica:
         self._load_slices(start, own, INNER)
         kernel.set_shared(start.shared, start.sums)
         counts = kernel.count(run)
-        if stopped() or not self._held:
+        if stopped() or not self.counts:
             return counts
         scale = self._scale_of(counts)
         for mode, new, rows, leverages in zip(
             self._shared_modes, counts, center.shared, self._leverages, strict=True
         ):
-            local_passes.predict_center(new, scale, self._held[mode], rows, mass, leverages)
+            local_passes.predict_center(new, scale, self.counts[mode], rows, mass, leverages)
         kernel.set_shared(counts)
         return kernel.count(run)
 
@@ -691,20 +732,22 @@ class PoissonReplica:
         return self._total and self._total / float(self._sums(min(counts, key=len)).sum())
 
     def _propose(
-        self, plan: Plan, start: Start, counts: list[Array], own: Array, weight: float
-    ) -> tuple[list[Proposal | None], Array]:
+        self, plan: Plan, start: Start, counts: list[Array], own: Array, weight: float, unsure: float
+    ) -> list[Proposal | None]:
         """Moves the block's part of the center `weight` of the way to the counts, which it uses up."""
         mode = self._block.slice_mode
         proposals: list[Proposal | None] = [None] * (len(counts) + 1)
         scale = 1.0 if self._tied or self._block.mask else self._scale_of(counts)
         is_change, earlier = not (plan.anew or self._tied), self.counts
+        unsure = weight * unsure + (1 - weight) * (self.held.unsure if is_change else 1)
+        self.held = Held(dict(earlier), unsure)
 
         def hold(each: int, new: Term, expected: Term, part: float) -> Term:
             """Returns what the block's new part takes the place of."""
             old = (earlier[each], 1.0) if is_change else expected
             if part < 1 and each in self._thinned and not is_change:
                 old = self._on_touched_rows(each, old)
-            self._held[each] = self._mixed((new[0], new[1] * part), (old[0], old[1] * (1 - part)))
+            self.counts[each] = self._mixed((new[0], new[1] * part), (old[0], old[1] * (1 - part)))
             return old
 
         replaced = {
@@ -716,11 +759,14 @@ class PoissonReplica:
         else:
             replaced[mode] = hold(mode, (own, 1.0), (start.own, start.exposure), 1.0)
         for each, (rows, scales) in replaced.items():
-            held = self._held[each]
+            held = self.counts[each]
             proposals[each] = Proposal(held if plan.anew else self._mixed((held, 1.0), (rows, -scales)))
+        return proposals
+
+    def _mass_of(self, proposals: list[Proposal | None]) -> Array:
         smallest = proposals[min(self._shared_modes, key=self._block.sizes.__getitem__)]
         assert smallest is not None
-        return proposals, self._sums(smallest.rows)
+        return self._sums(smallest.rows)
 
 
 def _are_one(rows: Array, other: Array) -> bool:

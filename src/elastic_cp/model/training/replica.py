@@ -38,7 +38,7 @@ class CountingReplica(Replica, Protocol):
 
     counts: Counts
     """Those that the center holds for the block once the latest proposal is applied. A new replica can be
-    given a lost one's. The arrays are replaced, and never written."""
+    given a lost one's, and replaces them by a whole pass. The arrays are replaced, and never written."""
 
     def begin_from(self, own: Array) -> None:
         """Before the first period: better private rows than the center's, which become the replica's."""

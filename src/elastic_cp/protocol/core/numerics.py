@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.control.controller import Controller
+from elastic_cp.model.control.controller import Controller, check_final
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
 from elastic_cp.model.prediction.held_out import HoldingOut, gain_afresh, held_out
 from elastic_cp.model.prediction.interval import HeldOut
@@ -31,6 +31,7 @@ class Numerics:
         [Problem, Block, Sequence[Array], Sequence[Array], HoldingOut, Callable[[], bool]], HeldOut
     ]
     gain_afresh: Callable[[Problem, int, Block, Baseline, bool, Callable[[], bool], bool], HeldOut]
+    check_final: Callable[[Problem, bytes, Array], None]
 
 
 GENERALIZED_CP = Numerics(
@@ -45,4 +46,5 @@ GENERALIZED_CP = Numerics(
     objective.objective,
     held_out,
     gain_afresh,
+    check_final,
 )

@@ -336,6 +336,8 @@ class Coordinator:
                 await failures.fail(
                     self._writer, f"internal error: {where}", quote=f"internal error: {refusal}"
                 )
+            elif self._writer.record.layout:  # What the workers keep may be what is wrong.
+                await self._writer.write(lambda record: replace(record, rolled_back_in=record.epoch))
             return where
         elif refusal.code == "disk":
             return await self._look_for_room(f"files cannot be saved on two machines ({refusal})")

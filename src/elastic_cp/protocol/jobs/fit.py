@@ -205,6 +205,8 @@ class Fit:
         )
         if start.late and start.snapshot.course:
             controller.go_on(start.snapshot.course, start.late.blocks, start.late.lost, now())
+        if start.unfitted:
+            controller.train_on()
         if earned:
             controller.finish()
         if share := time_shares.of_the_rank(view):

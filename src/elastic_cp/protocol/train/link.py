@@ -183,7 +183,7 @@ class Link:
 def _are_of_one_step(snapshot: bytes, other: bytes | None) -> bool:
     """A new assignment numbers the exchanges anew."""
     one, *others = (
-        replace(m.Snapshot.unpacked(each), sequences=(), lineages=(), course=None)
+        replace(m.Snapshot.unpacked(each), sequences=(), lineages=(), course=None, controller=None)
         for each in (snapshot, other)
         if each
     )

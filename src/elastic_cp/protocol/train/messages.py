@@ -225,6 +225,8 @@ class Apply(Request[None], frozen=True):
     """No save is under way, so rows that were pinned can go."""
     admitted: tuple[int, ...] = ()
     """Blocks whose workers start from the rows as of this step."""
+    sequences: tuple[int, ...] = ()
+    """With `pin`: each block's last exchange, which every shard must have."""
 
 
 class SavedShards(msgspec.Struct, frozen=True):

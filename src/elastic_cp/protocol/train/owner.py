@@ -6,13 +6,14 @@ Rules:
 - A block reads the rows as of the step that names its exchange, however late it asks.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeAlias
 
 import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.checks import FailedCheck
 from elastic_cp.model.exchange import Proposal
 from elastic_cp.model.paging.paged import is_paged
 from elastic_cp.model.sparse_rows import SparseRows, without_zeros
@@ -133,7 +134,9 @@ class Owner:
         """For private rows, between their block's first read and its first exchange."""
         self.rows = rows
 
-    def pin(self, step: int) -> None:
+    def pin(self, step: int, sequences: Sequence[int]) -> None:
+        if any(sequences[block] != own for block, own in self.sequences.items()):
+            raise FailedCheck(f"a shard is not as of step {step}, which was to be saved")
         self._pinned, self._pinned_step = Shard(self.rows, dict(self.sequences)), step
         self._applied.notify()
 

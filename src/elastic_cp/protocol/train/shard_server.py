@@ -162,14 +162,17 @@ class Serving:
 
     async def apply(self, request: m.Apply) -> None:
         async def apply_to(shard: int, owner: Owner) -> None:
-            if exchanges := owner.own(request.exchanges):
+            if (exchanges := owner.own(request.exchanges)) or request.rule.mass is not None:
                 with span("apply", shard=shard, step=request.step, exchanges=len(exchanges)):
                     proposals = await self._proposals(shard, request, exchanges)
                     merge = functools.partial(self._merge, request.rule, owner.rows, proposals)
-                    owner.advance(exchanges, await self._session.soon(merge, size_of(proposals)))
+                    size = size_of(proposals) or sum(
+                        owner.rows[n].nbytes for n in self._rescaled(request.rule, owner.rows)
+                    )
+                    owner.advance(exchanges, await self._session.soon(merge, size))
             owner.admit(request.admitted)
             if request.pin:
-                owner.pin(request.step)
+                owner.pin(request.step, request.sequences)
             elif request.unpin:
                 owner.unpin()
 
@@ -285,7 +288,12 @@ class Serving:
 
     def _merge(self, rule: Rule, rows: Rows, proposals: Proposals) -> Rows:
         merge, problem = self._session.numerics.merge, self._state().problem
+        proposals = {mode: [] for mode in self._rescaled(rule, rows)} | proposals
         return rows | {mode: merge(problem, rule, mode, rows[mode], each) for mode, each in proposals.items()}
+
+    def _rescaled(self, rule: Rule, rows: Rows) -> set[int]:
+        """The modes whose rows are shares of the components' counts, and so change with every step."""
+        return set() if rule.mass is None else rows.keys() - {self._state().problem.slice_mode}
 
     async def _matched(
         self, request: m.Serve, labels: dict[int, Labels], earlier: dict[str, EarlierRows]

@@ -4,8 +4,9 @@ Rules:
 - An exchange is in the center exactly when a step names it, and a step names a block at most once.
 - Every node gets the steps that concern it. Each names the one before, so it may travel by any route:
   with the answer to the node's own worker if no other node waits for it, and else as a call.
+- A step that changes the components' counts reaches every owner of shares of them, whichever blocks it names.
 - A step that carries the order to save reaches every owner, so all shards are pinned as of that one step.
-- No step carries that order while some block's private rows are yet to be fitted.
+- No step carries that order while some block's private rows are unfitted, or the center holds a guess.
 - A late block is let in by a step that names no exchange, and its worker starts from that step's rows.
 - The last refit does not wait for a block that is away. Each such block makes it when it is back, in a step
   that moves no shared row, and only then is the center pinned.
@@ -93,6 +94,7 @@ class Steps:
             self._latest = replace(
                 start.snapshot, lineages=lineages, course=course, verdict=Verdict.CONTINUE, unfinished=()
             )
+            self._latest = replace(self._latest, controller=controller.memory())  # It may have gone back.
         self._stepped = Signal()
         self._view = view
         self._layout = layout
@@ -106,6 +108,10 @@ class Steps:
         self._outbox: asyncio.Queue[_Calls] = asyncio.Queue()
         place = {node.address: index for index, node in enumerate(self._nodes)}
         self._last_steps = [0] * len(self._nodes)
+        slices, modes_of = (layout.problem.slice_mode,), layout.sharding.modes_of
+        self._rescaling = {
+            place[node.address] for shard, node in enumerate(view.owners) if modes_of(shard) != slices
+        }
         self._homes = [place.get(node.address) for node in view.blocks]
         self._owners = [view.owners_of([block]) for block in range(count)]
         assert start.routes is not None
@@ -215,10 +221,11 @@ class Steps:
         self, nodes: Iterable[int], *, pin: bool = False, admitted: tuple[int, ...] = ()
     ) -> _Calls:
         self.step += 1
+        sequences = tuple(self.sequences) if pin else ()
         calls: _Calls = []
         for node in nodes:
             after, self._last_steps[node] = self._last_steps[node], self.step
-            step = m.Apply(self._view.epoch, self.step, after, Rule(), (), pin, admitted=admitted)
+            step = m.Apply(self._view.epoch, self.step, after, Rule(), (), pin, False, admitted, sequences)
             calls.append((self._nodes[node], step))
         return calls
 
@@ -269,7 +276,7 @@ class Steps:
             tally, self._tallies, self._arrivals = Tally.add(self._tallies), [], {}
             done = self._controller.plan
             has_rows = not done.keeps_rows and (
-                has_rows or not (done.look or done.estimated or not done.passes)
+                has_rows or not (done.look or done.estimated or done.closes or not done.passes)
             )
             with span("seal", step=self.step + 1, exchanges=len(tally.work)):
                 decision = self._controller.step(tally, now())
@@ -277,8 +284,10 @@ class Steps:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
             self._unfitted, cut_short = (self._unfitted - tally.work.keys()) | cut_short, set()
-            # A save just before the last step would only hold that up, and then be replaced.
-            is_worth_saving = decision.may_save and has_rows and not (self._unfitted or decision.plan.final)
+            # A save just before the last steps would only hold those up, and then be replaced.
+            is_ending = decision.plan.final or decision.plan.closes or not decision.plan.passes
+            is_sound = has_rows and not (self._unfitted or decision.has_guess)
+            is_worth_saving = decision.may_save and is_sound and not is_ending
             can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
             self._is_pausing = not final and self.should_pause(tally) and can_pause
             self._has_pinned_the_end = (
@@ -316,13 +325,16 @@ class Steps:
     def _seal(self, blocks: Sequence[int], decision: Decision, *, pin: bool, final: bool) -> None:
         self.step += 1
         self.saving |= pin
-        exchanges = defaultdict(list)
+        exchanges: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        if decision.rule.mass is not None:
+            exchanges.update({node: [] for node in sorted(self._rescaling)})
         for block in blocks:
             self.sequences[block] += 1
             exchange = (block, self.sequences[block])
             for node in self._touched[block]:
                 exchanges[node].append(exchange)
         common = m.Apply(self._view.epoch, self.step, 0, decision.rule, (), pin, not self.saving)
+        common = replace(common, sequences=tuple(self.sequences) if pin else ())
         carried: dict[int, int] = {}
         calls: _Calls = []
         for node in range(len(self._nodes)) if pin else list(exchanges):

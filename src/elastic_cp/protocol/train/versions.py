@@ -256,6 +256,8 @@ class Versions:
             """A preview's norms stand, since another round would add them up in another order."""
             norms = (shards or await self._make_preview(pin)).norms
             sums = _checked(norms)[0]
+            if is_final:
+                view.cluster.numerics.check_final(layout.problem, pin.controller, sums)
             return norms, await predictive_scores.terms(view, layout, pin.step, sums, is_final, scoring)
 
         try:

@@ -21,6 +21,7 @@ from elastic_cp.model.prediction.held_out import validated_blocks
 from elastic_cp.model.prediction.interval import HeldOut
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.training.momentum import Momentum
+from elastic_cp.model.training.poisson import PoissonReplica
 from elastic_cp.model.training.replica import CountingReplica, Replica
 from elastic_cp.model.training.touched_rows import thinned
 from elastic_cp.protocol.core.ports import Refused
@@ -147,10 +148,14 @@ class Working:
             if plan.passes:
                 if not is_joining:
                     await periods.until_none_joins()
+                counting = worker.replica if isinstance(worker.replica, PoissonReplica) else None
+                held = counting.held if counting else None
                 with span("train", block=work.block):
                     period = await self._session.threads.compute(run)
                 if plan.brief or not worker.is_hurried:
                     proposals, report = period
+                elif counting and held:  # The period is dropped, so the center keeps the earlier counts.
+                    counting.held = held
         return Outcome(proposals, report, worker.tallier({work.block: report}))
 
     async def hurry(self, request: m.Hurry) -> None:

@@ -1,0 +1,120 @@
+"""Real fits beside late, lost and paused nodes end as clean ones do, by each label's total."""
+
+import asyncio
+import functools
+from collections import defaultdict
+
+import numpy as np
+import pytest
+
+from elastic_cp.model.control.controller import REPLICATED_STARTING_STEPS
+from elastic_cp.protocol.train import versions
+from elastic_cp.protocol.train.owner import Owner
+from tests.simulation import real_fits
+from tests.simulation.real_fits import PASS_S, counts, totals
+from tests.simulation.scenarios import followers, request
+
+clean = functools.cache(real_fits.fit)
+
+
+async def late(world, job):
+    """One node after another misses some steps."""
+    draw = world.random("late")
+    while not world.records[job].ended:
+        (place := draw.choice(world.places)).slowness = draw.uniform(3, 8)
+        await asyncio.sleep(draw.uniform(3, 10) * PASS_S)
+        place.slowness = 1.0
+
+
+async def paused(world, job):
+    draw = world.random("paused")
+    for _ in range(4):
+        await asyncio.sleep(draw.uniform(0, 5) * PASS_S)
+        resume = draw.choice(world.places).pause()
+        await asyncio.sleep(draw.choice((0.8, 0.8, 6.0)))
+        resume()
+
+
+async def lost(world, job):
+    """Beside a late node, so that a lost node's blocks return at different times."""
+    draw = world.random("lost")
+    for _ in range(3):
+        await asyncio.sleep(draw.uniform(1, 10) * PASS_S)
+        victim, slow = draw.sample(world.places, 2)
+        victim.kill()
+        slow.slowness = 6.0
+        await asyncio.sleep(draw.uniform(2, 5))
+        slow.slowness = 1.0
+        victim.start()
+
+
+async def lost_in_the_last_save(world, job):
+    await world.when(request("SaveShards"), lambda _: followers(world)[0].kill())
+
+
+def assert_alike(faulted, wanted, allowed=0.005):
+    assert faulted.record.state == wanted.record.state
+    assert faulted.fit == pytest.approx(wanted.fit, rel=0.005)
+    np.testing.assert_allclose(totals(faulted.cells), totals(wanted.cells), rtol=allowed, atol=allowed)
+
+
+@pytest.mark.parametrize("faults", [late, paused, lost])
+@pytest.mark.parametrize("grid", [(8, 1, 1), (1, 4, 1), (2, 2, 2)])
+@pytest.mark.parametrize("seed", range(2))
+def test_counts_stay_on_their_labels(faults, grid, seed):
+    assert_alike(real_fits.fit(grid, faults, seed), clean(grid))
+
+
+@pytest.mark.parametrize(
+    ("faults", "grid", "settings"),
+    [
+        (lost, (1, 4, 1), {"method": "sync"}),
+        (paused, (4, 1, 1), {"method": "average"}),
+        (paused, (4, 1, 1), {"method": "tied"}),
+        (lost, (8, 1, 1), {"period": 20, "batch": 200}),
+        (lost, (8, 1, 1), {"ridge": 1e-4}),
+        (lost, (4, 1, 1), {"loss": "gaussian"}),
+        (late, (4, 1, 1), {"loss": "negative-binomial"}),
+    ],
+    ids=lambda value: getattr(value, "__name__", None) or str(value),
+)
+def test_other_methods_and_losses_end_as_without_faults(faults, grid, settings):
+    assert_alike(real_fits.fit(grid, faults, **settings), clean(grid, **settings), 0.02)
+
+
+@pytest.mark.parametrize(
+    "settings", [{"loss": "poisson-log", "ridge": 0.01}, {"absent": "unknown"}, {}], ids=str
+)
+def test_rows_that_are_lost_in_the_last_save_are_fitted_again(settings, monkeypatch):
+    monkeypatch.setattr(versions, "FIRST_SAVE_AFTER_S", 1e6)
+    monkeypatch.setattr(versions, "LONGEST_GAP_S", 1e6)
+    faulted, wanted = (real_fits.fit((4, 1, 1), each, **settings) for each in (lost_in_the_last_save, None))
+    assert faulted.record.state == "converged" and faulted.record.epoch > wanted.record.epoch
+    assert faulted.fit > 0.9995 * wanted.fit
+
+
+@pytest.mark.parametrize("limit", [4.0, 5.0, 6.0])
+def test_a_time_limit_does_not_end_a_fit_on_a_guess(limit):
+    async def one_heir_is_slow(world, job):
+        await asyncio.sleep(2 * PASS_S)
+        followers(world)[0].kill()
+        (await world.when(request("Inherit"))).place.slowness = 30.0
+
+    result = real_fits.fit((8, 1, 1), one_heir_is_slow, time_limit=limit)
+    assert result.record.state == "stopped"
+    np.testing.assert_allclose(totals(result.cells), totals(counts()), rtol=0.02, atol=0.02)
+
+
+def test_a_shard_that_a_step_does_not_touch_keeps_its_counts(plant):
+    """The closing step would hide it if it did not, though not from a saved version."""
+
+    @plant(Owner, "pin")
+    def noting(pin, owner, *arguments):
+        pin(owner, *arguments)
+        if 1 in owner.rows and arguments[0] > REPLICATED_STARTING_STEPS:
+            sums[arguments[0]] += owner.rows[1].sum(axis=0)
+
+    sums = defaultdict(float)
+    real_fits.fit((1, 4, 1), late)
+    assert len(sums) > 2
+    np.testing.assert_allclose(list(sums.values()), 1, atol=1e-4)
