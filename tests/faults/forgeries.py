@@ -515,6 +515,12 @@ def an_end_among_the_first_steps(story):
     story.last["latest"].update(epoch=story.first["latest"]["epoch"], step=1)
 
 
+@breaks("the final shared rows are built anew from every block's counts")
+def a_closing_step_of_differences(story):
+    for plan in (event["plan"] for event in story["sealed"] + story["work"] if event["plan"]):
+        plan["anew"] &= not plan["closes"]
+
+
 @breaks("a fit converges only at rest")
 def convergence_while_the_loss_still_falls(story):
     for event in story.where("announced", job=story.job):

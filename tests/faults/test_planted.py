@@ -28,7 +28,9 @@ def test_a_planted_bug_is_caught(tmp_path, bug, rules):
 def test_a_planted_bug_in_the_relays_is_caught(tmp_path):
     environment = IN_ROWS | {"FAULTS_PLANT": "IncompleteSum"}
     with scenario(tmp_path, 6, planted=True, entry=planted_node.ENTRY, environment=environment) as played:
-        played.finish(played.held_job(grid=(6, 1, 1, 1)))
+        job = played.held_job(grid=(6, 1, 1, 1))
+        played.release()
+        assert played.wait(job, lambda status: status["ended"])["state"] == "failed"  # By its own checks.
     assert played.findings.seen["sums of several exchanges"]
     assert "P2 rows that are read hold each exchange once" in played.findings.broken
 

@@ -11,8 +11,8 @@ import numpy as np
 
 from elastic_cp.model.block import Block
 from elastic_cp.model.control.controller import Controller, check_final
-from elastic_cp.model.control.doubts import SPLIT
 from elastic_cp.model.control.tally import Tallier
+from elastic_cp.model.doubts import SPLIT
 from elastic_cp.model.exchange import Plan, Proposal, Report, Verdict
 from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.problem import Problem, Totals

@@ -36,13 +36,13 @@ from msgspec.structs import replace
 
 from elastic_cp.model import checks
 from elastic_cp.model.control import cuts
-from elastic_cp.model.control.doubts import OVERFLOWED, SPLIT, UNCONFIRMED
 from elastic_cp.model.control.lateness import SLIGHT, Lateness, LatenessState
 from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.periods import Periods
 from elastic_cp.model.control.quorum import QUORUM_OF_WORK, Quorum
 from elastic_cp.model.control.stationarity import SHORT_FIT, History, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
+from elastic_cp.model.doubts import OVERFLOWED, SPLIT, UNCONFIRMED
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem

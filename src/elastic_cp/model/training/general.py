@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.control.doubts import DEGENERATE, SPLIT, is_degenerate
+from elastic_cp.model.doubts import DEGENERATE, SPLIT, is_degenerate
 from elastic_cp.model.exchange import Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging.paged import mapped, pieces_of

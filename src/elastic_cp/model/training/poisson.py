@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model import checks
 from elastic_cp.model.block import Array, Block, run_of_slices
-from elastic_cp.model.control.doubts import DROWNED, SPLIT
+from elastic_cp.model.doubts import DROWNED, SPLIT
 from elastic_cp.model.exchange import Counts, Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.kernel import Inner, Term, column_sums, mixed
 from elastic_cp.model.losses import loss_of

@@ -1,6 +1,5 @@
 """Why a stationary point may prove nothing. A fit with a doubt ends as stopped, and tells the user this."""
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -24,14 +23,19 @@ MOST_CANCELLING = 10.0
 """The components' squares over the model's. See journal/squares-on-wide-tensors.md."""
 ENOUGH_EXPLAINED = 0.8
 """Of the values' squares. Then too little is left for any further gain to be a quarter of the gain so far."""
+ROWS_AT_ONCE = 1 << 14
 
 
 def is_degenerate(factors: Sequence[Array], values: Array) -> bool:
     """Of a block's model. Such steps creep for a long time and then jump, which no pace foretells."""
 
     def gram(rows: Array) -> Array:
-        return sum(np.einsum("ir,is->rs", each, each, dtype=np.float64) for each in pieces_of(rows))
+        total = np.zeros((rows.shape[1],) * 2)
+        for first in range(0, len(rows), ROWS_AT_ONCE):
+            wide = np.asarray(rows[first : first + ROWS_AT_ONCE], np.float64)
+            total += wide.T @ wide
+        return total
 
-    products = math.prod(map(gram, factors))
+    products = np.prod(list(map(gram, factors)), axis=0)
     squares = sum(np.einsum("i,i", each, each, dtype=np.float64) for each in pieces_of(values))
     return bool(products.sum() < min(np.trace(products) / MOST_CANCELLING, ENOUGH_EXPLAINED * squares))
