@@ -3,10 +3,11 @@
 import ctypes
 import functools
 import importlib.util
+import zlib
 from collections.abc import Callable
 from contextvars import ContextVar
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -48,11 +49,19 @@ def give_way() -> None:
 def call(library: ctypes.CDLL, name: str, *arguments: object) -> int:
     """Arrays go as pointers, integers as int64, None as NULL, and ctypes objects as they are.
 
-    Returns the function's `int`, if it has one.
+    Returns the function's `int`, if it has one. An array that is not `plain` is copied, so it is no output.
     """
     give_way()
     kept = [plain(each) if isinstance(each, np.ndarray) else each for each in arguments]
-    return int(getattr(library, name)(*map(_convert, kept)))
+    copies = [(own, _digest(own)) for own, each in zip(kept, arguments, strict=True) if own is not each]
+    status = int(getattr(library, name)(*map(_convert, kept)))
+    if copies and any(_digest(own) != before for own, before in copies):
+        raise ValueError(f"{name} has written to a copy of an array that is strided or not aligned")
+    return status
+
+
+def _digest(array: Any) -> int:
+    return zlib.crc32(array.reshape(-1).view(np.uint8))
 
 
 def plain(array: ArrayT) -> ArrayT:

@@ -3,6 +3,7 @@
 import pytest
 
 import elastic_cp
+from elastic_cp.client.api import verification_routes
 from tests.cli.buckets import loopback_bucket
 from tests.cli.own_disks import OWN, Site
 from tests.tensor.test_manifests import export, write_manifest
@@ -60,3 +61,14 @@ def test_machines_that_each_have_some_of_the_files(tmp_path):
         (first / "a.csv").unlink()
         with pytest.raises(elastic_cp.InputError, match=r"a\.csv: .* missing"):
             total()
+
+
+@pytest.mark.parametrize("is_on_nodes", [False, True])
+def test_verify_heeds_a_manifest(cluster, tmp_path, monkeypatch, is_on_nodes):
+    monkeypatch.setattr(verification_routes, "_are_all_here", lambda *_: not is_on_nodes)
+    entries = export(folder := tmp_path / "week", NAMES)
+    result = elastic_cp.fit(folder, 1, cluster=cluster)
+    assert elastic_cp.verify(result, folder, cluster=cluster).agrees
+    write_manifest(folder, *entries, {"path": "c.csv"})
+    with pytest.raises(elastic_cp.InputError, match=r"c\.csv: .*_manifest\.json .*missing"):
+        elastic_cp.verify(result, folder, cluster=cluster)

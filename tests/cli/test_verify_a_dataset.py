@@ -2,12 +2,16 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from elastic_cp import ElasticError, inspect, verify
+from elastic_cp import ElasticError, InputError, inspect, verify
 from elastic_cp import fit as fitted
 from elastic_cp.client.results.factor import Factor
 from elastic_cp.client.verify import on_nodes
 from elastic_cp.model.scoring import baseline
+from elastic_cp.protocol.access import windows
+from elastic_cp.protocol.windows.versions import window_of
+from elastic_cp.tensor.audit.findings import FailedCheck
 from tests.cli.test_worker_processes import MODES, week  # noqa: F401
 
 
@@ -48,4 +52,29 @@ def test_a_dataset_is_verified_by_ranges_as_its_files_are_as_a_whole(
     dataset.add({"card": ["stranger"], "station": [station], "time": ["2025-03-05 14:00:00"], "fare": fare})
     with pytest.raises(ElasticError, match="has the card 'stranger'"):
         verify(result, dataset, cluster=cluster)
+    dataset.delete()
+
+
+@pytest.mark.parametrize("modes", [MODES, MODES[1:]])
+def test_it_holds_the_rows_against_the_record_and_reads_one_state(cluster, week, monkeypatch, modes):  # noqa: F811
+    def verified(**options):
+        return verify(result, dataset, cluster=cluster, **options)
+
+    def without_a_file(name, record, options):
+        inputs, options = window_of(name, record, options)
+        return replace(inputs, sources=inputs.sources[1:]), options
+
+    def edit_a_factor(*step):
+        if step == ("recomputing", 1):
+            (path := result.files("fare")[0]).write_bytes(path.read_bytes())
+
+    dataset = cluster.dataset(f"counted-{len(modes)}")
+    dataset.add(week, modes=["card", "station", "time", "fare"], no_key=True)
+    result = fitted(dataset, 1, cluster=cluster, modes=modes)
+    assert (verified().agrees, verified().dataset_version) == (True, 1)
+    with pytest.raises(InputError, match="has changed while it was read"):
+        verified(on_step=edit_a_factor)
+    monkeypatch.setattr(windows, "window_of", without_a_file)
+    with pytest.raises(FailedCheck, match="the period's rows"):
+        verified()
     dataset.delete()

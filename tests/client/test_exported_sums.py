@@ -10,6 +10,8 @@ import pytest
 from elastic_cp.client.api import exported_sums
 from elastic_cp.client.results.layout import OWN
 from elastic_cp.protocol.core import stored_format
+from elastic_cp.tensor.audit import checksums
+from elastic_cp.tensor.audit.findings import FailedCheck
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.sums import tables
 
@@ -17,7 +19,14 @@ FILES = 6
 
 
 @pytest.fixture
-def fetch_sums(monkeypatch):
+def layout():
+    problem, schema = SimpleNamespace(totals=SimpleNamespace(absolute=0)), SimpleNamespace(value=None)
+    grid = SimpleNamespace(counts=(FILES, 1))
+    return SimpleNamespace(checksums={}, dictionaries=None, grid=grid, problem=problem, schema=schema)
+
+
+@pytest.fixture
+def fetch_sums(monkeypatch, layout):
     """File `n` has a count of 1 at the labels `n` and `n + 1`."""
 
     async def fetch(control, job, folder, index, *_):
@@ -26,7 +35,6 @@ def fetch_sums(monkeypatch):
 
     monkeypatch.setattr(exported_sums, "fetch", fetch)
     monkeypatch.setattr(exported_sums, "files_of", lambda _: range(FILES))
-    layout = SimpleNamespace(dictionaries=None, grid=SimpleNamespace(counts=(FILES, 1)))
     record = SimpleNamespace(id="job", spec=True, layout=layout, warm_start=None)
     summary, patience = (
         SimpleNamespace(warm_start=None, unknown_in=None, rider_modes=[]),
@@ -62,3 +70,16 @@ def test_no_further_file_is_added_once_the_sums_are_not_wanted(fetch_sums, monke
     monkeypatch.setattr(tables, "aligned", held_up)
     asyncio.run(give_up())  # It joins the loop's threads.
     assert len(additions) == 1
+
+
+@pytest.mark.parametrize("name", ["%total", "word"])
+def test_sums_that_lack_the_tensors_totals_are_not_exported(fetch_sums, layout, name):
+    totals = np.array([1, *[2] * (FILES - 1), 1])
+    layout.checksums = {
+        "%total": 2 * FILES,
+        "word": checksums.of_totals(Labels(np.arange(FILES + 1)), totals),
+    }
+    asyncio.run(fetch_sums())
+    layout.checksums[name] += 2**-16
+    with pytest.raises(FailedCheck, match="the result's sums"):
+        asyncio.run(fetch_sums())

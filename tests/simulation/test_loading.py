@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.load import shuffle_steps, shuffler
+from elastic_cp.protocol.load import checks, shuffle_steps, shuffler
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage import inventory
@@ -271,6 +271,13 @@ def test_a_job_is_refused_as_soon_as_it_is_known_to_be_too_large(known_from, las
 # Planted bugs.
 
 
+def assert_caught_by_both(plant, story):
+    """By the load's own check, and without that by the simulator's."""
+    assert_caught("a check has failed: the tensor's rows", story, BLOCKS)
+    plant(checks, "_checked")(lambda *_: {})
+    assert_caught("loading: found", story, BLOCKS)
+
+
 def test_receipts_that_are_forgotten_while_their_rows_are_kept(plant):
     @plant(Drafts, "report")
     def forgetful(report, drafts):
@@ -278,7 +285,7 @@ def test_receipts_that_are_forgotten_while_their_rows_are_kept(plant):
             draft.receipts = Receipts.none(draft.receipts.pieces)
         return report(drafts)
 
-    assert_caught("loading: found", restart_in_the_shuffle, BLOCKS)
+    assert_caught_by_both(plant, restart_in_the_shuffle)
 
 
 def test_rows_that_an_epochs_end_drops_after_their_receipt(plant):
@@ -292,7 +299,7 @@ def test_rows_that_an_epochs_end_drops_after_their_receipt(plant):
     def late(*_):
         pass
 
-    assert_caught("loading: found", restart_in_the_shuffle, BLOCKS)
+    assert_caught_by_both(plant, restart_in_the_shuffle)
 
 
 def test_a_begun_piece_that_is_sent_again_from_its_start(plant):
@@ -316,7 +323,7 @@ def test_a_reader_that_keeps_the_receipts_without_the_rows(plant):
     def empty(keep, drafts, split):
         keep(drafts, split._replace(chunks={}))
 
-    assert_caught("loading: found", lose_a_block_in_every_reading, BLOCKS)
+    assert_caught_by_both(plant, lose_a_block_in_every_reading)
 
 
 def test_a_begun_piece_that_is_taken_for_whole(plant):

@@ -13,7 +13,7 @@ from elastic_cp.protocol.changes import write_steps
 from elastic_cp.protocol.changes.add import file_order, files_read_again
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.rewriter import Rewriting
-from elastic_cp.protocol.core import codec, stored_format
+from elastic_cp.protocol.core import codec, row_counts, stored_format
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.stored import Stored
@@ -88,8 +88,12 @@ class HeldDataset:
         pieces = [(at, piece) for at, file in enumerate(files) for piece in range(file.pieces)]
         form = stored_form(schema, 0, count, len(pieces), sum(file.rows for file in files))
         builders = [BlockBuilder(form, block, pool=self.pool) for block in range(count)]
+        sent = 0
         for number, (at, piece) in enumerate(pieces):
             read = batch_reader.read_piece(files[at], piece, schema, options, lambda _: None)
+            read = list(read)
+            sent += sum(len(own.keys[0] if form.has_keys else own.values) for own in read)
+            sent += sum(len(own.incomplete.at) for own in read if own.incomplete and not form.has_keys)
             for block, chunk in split(of_piece(read, number, piece), form).items():
                 builders[block].add(chunk)
         self.added += (
@@ -101,6 +105,8 @@ class HeldDataset:
         numbers = [known[files[at].path] for at, _ in pieces]
         self.record = replace(self.record, schema=schemas.as_stored(schema))
         drafts = {block: Draft(builder, 0) for block, builder in enumerate(builders)}
+        for draft in drafts.values():
+            draft.receipts.rows = sent
         return self._change(count, drafts, numbers, form.rows, again=again)
 
     def unload(self, week):
@@ -255,6 +261,7 @@ class HeldDataset:
                 erases=bool(erases),
             )
         )
+        rows, dropped = record.rows, write_steps.dropped_rows(record, plan, replies)
         record = files_read_again.after(
             record, again, self.first_day, max(own.counts.dropped_from for own in replies)
         )
@@ -264,6 +271,9 @@ class HeldDataset:
             lost_files=lost.files,
             rows_by_day=write_steps.rows_by_day(record, plan, replies),
         )
+        row_counts.require_stored(self.record)
+        gone = sum(own.counts.superseded + own.counts.erased + own.counts.passed_over for own in replies)
+        assert self.record.rows == rows + replies[0].rows_read - gone - dropped
         self.files = {file.name: self.files[file.name] for file in self.record.current_files()}
         return replies
 

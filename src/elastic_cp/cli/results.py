@@ -69,7 +69,9 @@ def verify(
         raise ElasticError("; ".join(found.disagreements))
     if not as_json:
         loss = f"loss {found.loss:.10g} (relative difference {found.relative_error:.1e})"
-        answer(f"verified: {loss}, fit {found.fit:.6f}, {found.nnz:,} nonzeros")
+        version = f" of the dataset's version {found.dataset_version}" * bool(found.dataset_version)
+        sample = "; the absent cells were checked by a sample" * found.is_sampled
+        answer(f"verified: {loss}, fit {found.fit:.6f}, {found.nnz:,} nonzeros{version}{sample}")
 
 
 def report(

@@ -18,6 +18,15 @@ class SparseRows(msgspec.Struct, frozen=True, eq=False):
     values: np.ndarray
     """float32: those entries, row after row."""
 
+    def __post_init__(self) -> None:
+        """Rows come from disks and over the network, and native code reads a value for each bit."""
+        patterns, values = self.patterns, self.values
+        is_sound = patterns.dtype == np.uint32 and values.dtype == np.float32 and values.ndim == 1
+        is_sound = is_sound and self.rank > 0 and patterns.shape[1:] == (-(-self.rank // WORD),)
+        is_sound = is_sound and not int(patterns[:, -1].max(initial=0)) >> (self.rank % WORD or WORD)
+        if not (is_sound and _count_bits(patterns) == len(values)):
+            raise ValueError(f"{len(values)} values do not fit these patterns of rank {self.rank}")
+
     def __len__(self) -> int:
         return len(self.patterns)
 
@@ -52,7 +61,7 @@ class SparseRows(msgspec.Struct, frozen=True, eq=False):
         end = 0
         for first in range(0, len(self), length):
             patterns = self.patterns[first : first + length]
-            start, end = end, end + int(np.count_nonzero(np.unpackbits(patterns.view(np.uint8))))
+            start, end = end, end + _count_bits(patterns)
             yield SparseRows(self.rank, patterns, self.values[start:end])
 
     def _into(self, out: Array, name: str, *arguments: Array | int) -> Array:
@@ -68,6 +77,10 @@ def without_zeros(rows: Array) -> SparseRows | None:
     patterns, values = np.empty((count, -(-rank // WORD)), np.uint32), np.empty(most + rank, np.float32)
     _call("sparse_pack", rows, count, rank, most, patterns, values, found)
     return SparseRows(rank, patterns, values[: found[0]]) if found[0] <= most else None
+
+
+def _count_bits(patterns: Array) -> int:
+    return int(np.bitwise_count(patterns).sum(dtype=np.int64))
 
 
 def _call(name: str, *arguments: object) -> None:

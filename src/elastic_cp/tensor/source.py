@@ -14,6 +14,7 @@ import xxhash
 
 from elastic_cp.errors import IS_ONLY_THE_CLIENT, InputError
 from elastic_cp.tensor.arrays import text_array
+from elastic_cp.tensor.audit.findings import Audit
 from elastic_cp.tensor.days.calendar import TIME_PARTS, DayHours, date_of, joined_hours
 from elastic_cp.tensor.days.counts import DayCounts, tallied
 from elastic_cp.tensor.input.columns import listed_dates
@@ -515,11 +516,13 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
     """As `rows_on_their_date`, those whose date there is their own, or up to a week before it or after it."""
     riders: frozenset[int] = frozenset()
     """Hashes of some of the kept rows' riders, where no mode has them. Only their number is ever stored."""
+    audit: Audit = Audit()
+    """Of a dataset's files."""
 
     @property
     def has_counts(self) -> bool:
         """Otherwise joining it twice changes nothing."""
-        return bool(self.dark_rows or self.rows_on_their_date or self.day_hours or self.counts)
+        return bool(self.dark_rows or self.rows_on_their_date or self.day_hours or self.counts or self.audit)
 
     def without(self, marks: np.ndarray) -> "Seen":
         """Some incomplete rows no longer count here."""

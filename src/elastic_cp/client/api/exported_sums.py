@@ -19,6 +19,7 @@ from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.load.sums import files_of, total_of
+from elastic_cp.tensor.audit import checksums
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
@@ -44,6 +45,10 @@ async def fetched_sums(
     own = await asyncio.to_thread(total_of, parts[:1], blocks)
     for part in parts[1:]:  # Each may take seconds, and a thread cannot be cancelled.
         own = await asyncio.to_thread(_with_part, own, part, blocks)
+    if expected := layout.checksums:
+        magnitude = max(layout.problem.totals.absolute, *map(abs, expected.values()))
+        by_table, has_values = await asyncio.to_thread(checksums.of_sums, own), bool(layout.schema.value)
+        checksums.require_agreement("the result's sums", by_table, expected, magnitude, has_values=has_values)
     found = {OWN: await asyncio.to_thread(kept_sums.as_exported, own, summary)}
     if (
         warm

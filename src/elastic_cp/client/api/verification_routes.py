@@ -1,6 +1,8 @@
 """`verify`, on this machine or on a cluster's nodes."""
 
+import contextlib
 import queue
+from collections.abc import Iterator
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
@@ -18,6 +20,8 @@ from elastic_cp.client.verify.local_input import OnStep, numbers_in_job
 from elastic_cp.client.verify.verification import Verification, reader_note, recompute
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.input.files import local_files
+from elastic_cp.tensor.input.manifests import check_here
+from elastic_cp.tensor.input.stamps import stamp
 from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.verify.entries import UnknownLabel
 
@@ -42,10 +46,34 @@ def verify(
     input is read several times. The factors are held in memory besides.
     """
     folder = result if isinstance(result, ResultFolder) else ResultFolder(result)
-    summary, tell = folder.summary, on_step or (lambda step, done: None)
-    if summary.erased_labels:
+    tell = on_step or (lambda step, done: None)
+    if folder.summary.erased_labels:
         raise InputError(f"{folder.location} cannot be verified, since `erase` has removed some of its rows")
     tell("reading the factors", 0.0)
+    with _one_state_of(folder):
+        return _verify(folder, data, cluster, memory_bytes, tell)
+
+
+@contextlib.contextmanager
+def _one_state_of(result: ResultFolder) -> Iterator[None]:
+    """The factors are read several times. A change explains any other error, so it comes first."""
+    before = {str(path): stamp(str(path)) for mode in result.modes for path in result.files(mode)}
+    try:
+        yield
+    finally:
+        result.check_unchanged()
+        for path in (path for path, own in before.items() if stamp(path) != own):
+            raise InputError(f"{path} has changed while it was read; verify it again")
+
+
+def _verify(
+    folder: ResultFolder,
+    data: Any,
+    cluster: "Cluster | Location | None",
+    memory_bytes: int | None,
+    tell: OnStep,
+) -> Verification:
+    summary = folder.summary
     if dataset_in(data):
         with as_paths(data) as paths:
             return _on_nodes(folder, paths, cluster or cluster_of_dataset(data), tell)
@@ -55,7 +83,8 @@ def verify(
             if cluster and are_files and not _are_all_here(folder, paths):
                 found = _on_nodes(folder, paths, cluster, tell)
             else:
-                found = recompute(folder, local_files(paths), memory_bytes, tell)
+                check_here(paths, files := local_files(paths), msgspec.convert(summary.options, InputOptions))
+                found = recompute(folder, files, memory_bytes, tell)
         except (InputError, UnknownLabel) as error:
             error.args = (f"{error}{reader_note(summary)}",)
             raise

@@ -24,6 +24,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.scoring.baseline import null_needs_only_margins
 from elastic_cp.model.scoring.recompute import Recomputation
+from elastic_cp.protocol.core import row_counts
 from elastic_cp.protocol.query import exchange, keys
 from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.verification import Check, Checked, Form, LongFactor, Reading
@@ -93,6 +94,7 @@ async def recompute_on_nodes(
         found = await _recompute(result, tell, query, is_local=is_local)
     except UnknownLabel as error:
         raise UnknownLabel("; ".join([str(error), *note])) from None
+    found = msgspec.structs.replace(found, dataset_version=query.window and query.window.record.version)
     return (
         found if found.agrees else msgspec.structs.replace(found, disagreements=[*found.disagreements, *note])
     )
@@ -101,8 +103,10 @@ async def recompute_on_nodes(
 async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_local: bool) -> Verification:
     summary, at, superseded = result.summary, result.summary.slice_mode, None
     if query.window:
+        row_counts.require_stored(query.window.record)
         schema = query.window.inputs.schema
     else:
+        await query.check_manifests()
         by_file = {source.file: source for source in query.sources}
         query.sources = [by_file[file] for file in in_the_jobs_order(summary, list(by_file))]
         schema = await asyncio.to_thread(as_fitted, await query.schema(result.modes, is_refit=True), result)

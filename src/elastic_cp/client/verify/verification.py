@@ -39,6 +39,10 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
     null_loss: float
     fit: float
     nnz: int
+    is_sampled: bool = False
+    """Whether the absent cells' loss was confirmed only by another sample of them."""
+    dataset_version: int | None = None
+    """The one that was read, if the input is a dataset."""
 
 
 def recompute(
@@ -159,6 +163,7 @@ def judge(
         null_loss=null,
         fit=fit,
         nnz=nnz,
+        is_sampled=bool(other and other.variance),
     )
 
 

@@ -29,8 +29,8 @@ class FindErased(Request[FoundErased], frozen=True):
 
 class Rewritten(msgspec.Struct, frozen=True):
     files: list[TileFile]
-    cancelled: list[str]
-    """The files in which it has superseded rows."""
+    cancelled: dict[str, int]
+    """The files in which it has cancelled rows, each with the number of those that counted."""
     counts: Counts
     rows_read: int
     unsent: Unsent

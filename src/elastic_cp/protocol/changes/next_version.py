@@ -16,9 +16,11 @@ from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.removal import dropped_days, erase_steps, tombstones
 from elastic_cp.protocol.changes.verdicts import spellings
+from elastic_cp.protocol.core import row_counts
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized, TileFile
 from elastic_cp.protocol.core.tasks import beside
 from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
+from elastic_cp.tensor.audit.findings import require_equal
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import last_usual_day
 from elastic_cp.tensor.labelling import filtered_users
@@ -199,6 +201,11 @@ def _counted(intent: Intent, written: _Written, new: DatasetRecord, begun: Chang
     counts = written.counts
     superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
     rows_read = written.replies[0].rows_read - sum(own.passed_over for own in counts)
+    unloaded = intent.claimed.rows - intent.kept.rows
+    dropped = unloaded + write_steps.dropped_rows(intent.kept, written.plan, written.replies)
+    left = intent.claimed.rows + rows_read - superseded - erased - dropped
+    require_equal("the rows of the next version", new.rows, left)
+    row_counts.require_stored(new)
     return replace(
         begun,
         version=intent.dataset.version + 1,
@@ -206,7 +213,7 @@ def _counted(intent: Intent, written: _Written, new: DatasetRecord, begun: Chang
         + sum(bool(own or at in written.plan.refilled) for at, own in written.plan.again.items()),
         rows_read=rows_read,
         superseded=superseded,
-        dropped=intent.claimed.rows + rows_read - superseded - erased - new.rows,
+        dropped=dropped,
         erased=erased,
         labels_absent=written.labels_absent,
         rows=new.rows,

@@ -73,8 +73,10 @@ class Rewriting:
             lambda: {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
         )
 
-    async def _tombstone(self, request: m.Rewrite, plan: Plan) -> tuple[dict[str, Array], Counter[int]]:
-        """The rows to cancel by file, and their number by day."""
+    async def _tombstone(
+        self, request: m.Rewrite, plan: Plan
+    ) -> tuple[dict[str, tuple[Array, int]], Counter[int]]:
+        """The rows to cancel, as `Rewriter.cancelled` has them, and their number by day."""
         erased, cancelled, by_day = await self._erased(plan) if request.tombstoned else {}, {}, Counter[int]()
         ends, columns = bounds(request.block, plan.form.grid.blocks), tombstones.columns_read(plan)
         for located in request.tombstoned:
@@ -83,9 +85,9 @@ class Rewriting:
             rows, own = await self._session.threads.compute(
                 partial(tombstones.tombstone, plan, erased, file, cuts)
             )
-            cancelled[located.file.name] = rows
+            cancelled[located.file.name] = rows, own.total()
             by_day.update(own)
-        return {name: rows for name, rows in cancelled.items() if len(rows)}, by_day
+        return {name: own for name, own in cancelled.items() if len(own[0])}, by_day
 
     async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
         plan = await received(self._session, request.plan, Plan)
@@ -155,6 +157,7 @@ class Rewriting:
                 *own[1:],
                 written.rows,
                 inputs=written.inputs,
+                uncounted=written.uncounted,
             )
 
         rows = rows_between((own.tiles for own in located), *ends)
@@ -180,11 +183,12 @@ class Rewriting:
         cancelled |= {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}
         (by_day := Counter(counts.rows_by_day)).subtract(tombstoned)
         counts = replace(counts, rows_by_day=dict(by_day), erased=counts.erased + tombstoned.total())
-        for name, own in cancelled.items():
+        for name, (own, _) in cancelled.items():
             self._cancelled[name].append(own)
+        by_file = {name: count for name, (_, count) in cancelled.items()}
         receipts = draft.receipts if draft else Receipts.none(0)
         lost_files = await lost.finish(ends, plan, await self._erased(plan) if request.replaced_lost else {})
-        return m.Rewritten(saved, list(cancelled), counts, receipts.rows, receipts.unsent, lost_files)
+        return m.Rewritten(saved, by_file, counts, receipts.rows, receipts.unsent, lost_files)
 
     async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
         return await self._session.threads.compute(

@@ -14,6 +14,7 @@ from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import progress, ranges
+from elastic_cp.tensor.audit.findings import require_equal
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import last_usual_day
 from elastic_cp.tensor.input.columns import date_column
@@ -80,8 +81,9 @@ async def write(
     if plan.form.pieces:
         erase_steps.refuse_respelled(dataset, [reply.counts for reply in replies])
 
-    cancelling = defaultdict(list)
+    cancelling, uncounted = defaultdict(list), Counter[str]()
     for node, reply in zip(view.blocks, replies, strict=True):
+        uncounted.update(reply.cancelled)
         for name in reply.cancelled:
             cancelling[name].append(node)
 
@@ -91,7 +93,8 @@ async def write(
         stored = await view.call(
             nodes[0], m.SaveCancelled(epoch, name, ranges.locate_tiles(view, file), addresses)
         )
-        return replace(file, cancelled=Named(name, stored)) if stored else None
+        rows = None if file.uncounted is None else file.uncounted + uncounted[file.file.name]
+        return replace(file, cancelled=Named(name, stored), uncounted=rows) if stored else None
 
     changed = await every(with_cancelled(*own) for own in enumerate(kept) if own[1].file.name in cancelling)
     unchanged = (own for own in kept if own.file.name not in cancelling)
@@ -102,10 +105,27 @@ async def write(
 
 
 def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:
+    rows = _booked(dataset, plan, replies)
+    return {day: rows[day] for day in sorted(+rows) if plan.first_day is None or day >= plan.first_day}
+
+
+def dropped_rows(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> int:
+    """Those of the dropped days, those that readers or filters left out, and those without a date."""
+    days = _booked(dataset, plan, replies).items()
+    early = sum(rows for day, rows in days if plan.first_day is not None and day < plan.first_day)
+    if dropped_days.refiles(dataset, plan.form.schema):  # Rows may have a date in only one of the columns.
+        early += dataset.rows - sum(reply.counts.refiled for reply in replies)
+    unsent = replies[0].unsent
+    return early + unsent.dropped - unsent.stored + sum(reply.counts.undated for reply in replies)
+
+
+def _booked(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> Counter[int]:
+    """By day, with the days that are dropped."""
     rows = Counter({} if dropped_days.refiles(dataset, plan.form.schema) else dataset.rows_by_day)
     for reply in replies:
         rows.update(reply.counts.rows_by_day)
-    return {day: rows[day] for day in sorted(+rows) if plan.first_day is None or day >= plan.first_day}
+    require_equal("the rows that were taken from days that lacked them", (-rows).total(), 0)
+    return rows
 
 
 def _sorted_out(

@@ -79,6 +79,8 @@ class TileFile(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defa
     """Its rows are from this range of the added files."""
     is_tombstoned: bool = False
     """Some of its cancelled rows are of erased labels, so it is yet to be rewritten."""
+    uncounted: int | None = None
+    """Its rows that are cancelled, void or without a date. None if an earlier release wrote it."""
 
     @property
     def monday(self) -> date:
@@ -149,7 +151,7 @@ class Changed(msgspec.Struct, frozen=True, kw_only=True):
     superseded: int = 0
     """New rows and stored ones."""
     dropped: int = 0
-    """By their date, or left out by the dataset's options."""
+    """By their date, for the lack of one, or left out by the dataset's options."""
     erased: int = 0
     labels_absent: int = 0
     """Those of an erasure that no row had."""
@@ -196,6 +198,7 @@ class VersionRead(msgspec.Struct, frozen=True, kw_only=True):
     seen: Seen = NOTHING_SEEN
     erased_rows: ErasedRows = NONE_ERASED
     counts: DayCounts = DayCounts()
+    rows_by_day: dict[int, int] = {}
     epoch: int = 0
     """Of a job that pins it: the one that has chosen it."""
 

@@ -191,6 +191,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """Whether it has said that it is loaded, or is on one host: it depends on no one machine of several."""
     memory: tuple[Memory, ...] = ()
     """What each block needs. Empty in a record from before that was kept."""
+    checksums: dict[str, float] = {}
+    """Of the tensor's totals by label, as `tensor/audit/checksums.py` defines them. Empty likewise."""
     dataset: VersionRead | None = None
 
     @property

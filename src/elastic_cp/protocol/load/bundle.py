@@ -95,7 +95,8 @@ class Bundle:
     def _counting(self, read: Placed) -> tuple[Placed, Unsent]:
         batch = (placed := self._superseded.removed_from(read)).batch
         sent = len(batch.keys[0] if self._sends_keys else batch.values)
-        seen = batch.seen
-        if self._sends_keys and batch.incomplete and not batch.incomplete.stored:
-            seen = seen.without(batch.incomplete.voids)  # The blocks count those that nothing supersedes.
-        return placed, Unsent(batch.rows_read - sent, read.batch.rows_read - batch.rows_read, seen)
+        seen, incomplete = batch.seen, batch.incomplete
+        stored = len(incomplete.at) if incomplete and incomplete.stored and not self._sends_keys else 0
+        if self._sends_keys and incomplete and not incomplete.stored:
+            seen = seen.without(incomplete.voids)  # The blocks count those that nothing supersedes.
+        return placed, Unsent(batch.rows_read - sent, read.batch.rows_read - batch.rows_read, seen, stored)

@@ -206,6 +206,8 @@ class Labeller:
                 built.extent,
                 draft.receipts.unsent,
                 built.has_two_times,
+                built.checksums,
+                draft.receipts.rows,
             )
 
         with span("finish"):

@@ -22,6 +22,7 @@ from elastic_cp.protocol.epochs.view import Recover, View, by_node
 from elastic_cp.protocol.listing.readers import check_readers
 from elastic_cp.protocol.load import (
     cell_steps,
+    checks,
     grid_choice,
     open_steps,
     room,
@@ -79,6 +80,7 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
     unsent, tallies = built[0].unsent, [block.tally for block in built]
     if grid.in_hash_order:  # Each has seen only its own rows.
         unsent = sum((block.unsent for block in built), Unsent())
+    checksums = await checks.checked(view, inputs, built, unsent)
     counts = functools.reduce(operator.or_, (DayCounts(tally.incomplete) for tally in tallies))
     unsent += Unsent(seen=Seen(counts=inputs.dataset.counts if inputs.dataset else counts))
     require_one_period(inputs.schema, unsent.seen, spec.options)
@@ -136,7 +138,8 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         alike=are_alike([block.totals for block in built], grid.bounds is None, problem),
         loaded=placement.share_a_host(view.members),
         memory=memory,
-        dataset=inputs.dataset and replace(inputs.dataset, counts=DayCounts()),
+        checksums=checksums,
+        dataset=inputs.dataset and replace(inputs.dataset, counts=DayCounts(), rows_by_day={}),
     )
 
     def commit(record: JobRecord) -> JobRecord:

@@ -209,6 +209,9 @@ class BuiltBlock(msgspec.Struct, frozen=True):
     unsent: Unsent
     """Of the whole input."""
     has_two_times: bool = True
+    checksums: dict[str, float] = {}
+    rows_read: int = 0
+    """Of the whole input, if that is files."""
 
 
 class Build(Request[list[BuiltBlock]], frozen=True):

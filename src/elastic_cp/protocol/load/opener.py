@@ -93,4 +93,5 @@ async def open_block(
         _, portions = await both(compute(partial(open_buckets, step, portions)), read(following))
         progress.note_step(session, ends, step := following)
     await compute(partial(open_buckets, step, portions))
-    return replace(await compute(opener.finish), rows=window.kept), Unsent(window.dropped, 0, window.seen)
+    opened, unsent = await compute(opener.finish), window.unsent()
+    return replace(opened, rows=window.kept, audit=unsent.seen.audit), unsent

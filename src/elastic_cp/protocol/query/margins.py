@@ -3,9 +3,9 @@
 from collections.abc import Iterator, Sequence
 
 import msgspec
+import numpy as np
 
 from elastic_cp.protocol.core.ports import Request
-from elastic_cp.protocol.listing import manifests
 from elastic_cp.protocol.listing.inputs import refuse_twins
 from elastic_cp.protocol.listing.messages import HashInput
 from elastic_cp.protocol.load.repeats import SampleRows, sample_rows
@@ -14,6 +14,8 @@ from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.shares import QueryNode, Share
 from elastic_cp.protocol.windows.scans import cells_worth_counting
 from elastic_cp.tensor import margins
+from elastic_cp.tensor.audit import checksums
+from elastic_cp.tensor.audit.findings import Audit
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.margins import Clock, Margin
 from elastic_cp.tensor.repeats import verdict
@@ -26,6 +28,7 @@ from elastic_cp.tensor.stored.precedence import options_of_result
 from elastic_cp.tensor.stored.window import Question
 from elastic_cp.tensor.sums import cells
 from elastic_cp.tensor.sums.cells import Cells
+from elastic_cp.tensor.sums.tables import Sums, Table
 
 
 class Summed(msgspec.Struct, frozen=True, eq=False):
@@ -81,6 +84,12 @@ async def _of_dataset(by: Sequence[str], clock: Clock | None, loss: str, query: 
     margin = (summed := await query.call(query.shares[0].address, request)).margin
     for counts in summed.counts:
         margin.add_counts(counts.dense(), request.counted)
+    audit, margin.seen = margin.seen.audit, msgspec.structs.replace(margin.seen, audit=Audit())
+    query.require_read(audit)
+    axes = tuple(mode.name for mode in schema.modes[: len(by)])
+    table = Table(axes, np.asarray(margin.sums.sum(-1)) if clock else margin.sums)
+    (found,) = checksums.of_sums(Sums(dict(zip(axes, margin.labels, strict=False)), (table,)))
+    checksums.require_as_stored("the sums", found, audit, has_values=bool(schema.value))
     options.require_matches(margin.seen, has_entries=bool(margin.sums.any()))
     closed = frozenset(map(day_of, options.closed or ()))
     margin.seen |= Seen(days=closed, skipped_days=closed)
@@ -96,14 +105,7 @@ async def _of_files(
 ) -> Margin:
     sources, options, call = query.sources, query.options, query.call
     readers = {order.source.name: share.address for share in query.shares for order in share.pieces}
-    await manifests.check(
-        query.patterns,
-        sources,
-        query.manifests,
-        options,
-        query.able,
-        lambda node, own: call(node.address, own),
-    )
+    await query.check_manifests()
     if not (options.key or options.allow_overlap):
         await refuse_twins(sources, lambda own: call(readers[own.name], HashInput(own)))
     whole = await query.schema(modes)

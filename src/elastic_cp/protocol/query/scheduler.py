@@ -23,11 +23,13 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.windows import FoundWindow, find_window
+from elastic_cp.protocol.core import row_counts
 from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.ports import Member, Refused, Request, Unreachable
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.epochs.allocation import Borrow
+from elastic_cp.protocol.listing import manifests
 from elastic_cp.protocol.listing.messages import Describe
 from elastic_cp.protocol.listing.reads import machine_at_fault
 from elastic_cp.protocol.load.messages import ReadOrder
@@ -35,6 +37,7 @@ from elastic_cp.protocol.nodes.roll_call import CHECK_NODES_S
 from elastic_cp.protocol.query.shares import Share
 from elastic_cp.protocol.windows.parts import LocatedTiles
 from elastic_cp.protocol.windows.versions import tile_files
+from elastic_cp.tensor.audit.findings import Audit
 from elastic_cp.tensor.input.batch_reader import merge_schemas
 from elastic_cp.tensor.input.search import Manifest
 from elastic_cp.tensor.source import InputOptions, Schema
@@ -73,6 +76,12 @@ class Query:
     @cached_property
     def rows(self) -> int:
         return sum(source.file.rows for source in self.sources)
+
+    def require_read(self, audit: Audit, *, in_ranges: bool = False) -> None:
+        """Holds a pass over a dataset's files against its record."""
+        if window := self.window:
+            files, rows = tile_files(self.sources), window.record.rows_by_day
+            row_counts.require_read(audit, files, rows, self.options, in_ranges=in_ranges)
 
     async def call(self, address: str, request: Request[T]) -> T:
         self.used.add(address)
@@ -124,6 +133,10 @@ class Query:
             raise InputError("the input has no entries")
         self.used.update(load)
         return tuple(Share(address, tuple(pieces[address]), tuple(tiles[address])) for address in load)
+
+    async def check_manifests(self) -> None:
+        found = self.patterns, self.sources, self.manifests, self.options
+        await manifests.check(*found, self.able, lambda node, own: self.call(node.address, own))
 
     async def schema(self, modes: Sequence[str], *, is_refit: bool = False) -> Schema:
         """Of the files. `modes` are those of the result that asks."""

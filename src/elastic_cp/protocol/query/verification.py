@@ -27,12 +27,13 @@ from elastic_cp.protocol.query.scheduler import Query
 from elastic_cp.protocol.query.shares import QueryNode, Share
 from elastic_cp.protocol.windows.parts import LocatedTiles, rows_between
 from elastic_cp.tensor.arrays import decoded
+from elastic_cp.tensor.audit.findings import Audit
 from elastic_cp.tensor.input import access
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.superseded import Superseded
 from elastic_cp.tensor.scatter.placed import Placed
 from elastic_cp.tensor.source import Batch, InputOptions, Schema
-from elastic_cp.tensor.stored.batches import ALL_HASHES, prefixes_of
+from elastic_cp.tensor.stored.batches import ALL_HASHES, Coded, prefixes_of
 from elastic_cp.tensor.stored.columns import Holding
 from elastic_cp.tensor.stored.window import Question
 from elastic_cp.tensor.verify.entries import UnknownLabel
@@ -56,7 +57,7 @@ class Reading(msgspec.Struct, frozen=True):
         return Question(self.holding, self.schema, self.options, self.loss)
 
 
-class ScatterRows(Request[None], frozen=True):
+class ScatterRows(Request[Audit], frozen=True):
     share: Share
     reading: Reading
     long_mode: int
@@ -71,6 +72,7 @@ class Checked(msgspec.Struct, frozen=True):
     sums: RangeSums | None = None
     null_loss: float | None = None
     unknown_label: str | None = None
+    audit: Audit = Audit()
 
 
 class Order(msgspec.Struct, frozen=True):
@@ -153,6 +155,7 @@ class Check:
         if holding and long == holding.schema.modes[holding.long_mode].source.lower():
             by_holder = self._by_holder(left(range(count)))
             await every(check(address, own, None) for address, own in by_holder.items())
+            query.require_read(Audit.total(own.audit for own in found.values()), in_ranges=True)
             return [found[number] for number in range(count)]
         nodes, firsts = (
             [node.address for node in query.lent or query.alive],
@@ -163,9 +166,8 @@ class Check:
                 continue
             async with exchange.holding(query, wanted):
                 how = self.model.long_mode, firsts, wanted
-                await every(
-                    query.call(own.address, ScatterRows(own, self.reading, *how)) for own in query.shares
-                )
+                sent = (query.call(own.address, ScatterRows(own, self.reading, *how)) for own in query.shares)
+                query.require_read(Audit.total(await every(sent)))
                 await every(check(own, numbers[at :: len(nodes)], wanted) for at, own in enumerate(nodes))
         return [found[number] for number in range(count)]
 
@@ -201,10 +203,11 @@ class Check:
         return found
 
 
-async def scatter_rows(node: QueryNode, request: ScatterRows) -> None:
-    reading, found = request.reading, []
+async def scatter_rows(node: QueryNode, request: ScatterRows) -> Audit:
+    reading, found, audits = request.reading, [], []
 
     def add(batch: Batch) -> None:
+        audits.append(batch.seen.audit)
         if len(batch.values):
             columns = Columns([Labels.from_arrow(decoded(own)) for own in batch.labels], batch.values)
             found.append(
@@ -230,6 +233,7 @@ async def scatter_rows(node: QueryNode, request: ScatterRows) -> None:
             request.share, reading.schema, keys.read_by_arrow(reading.options), reading.loss, add_all
         )
     node.held.put(request.wanted.name, found)
+    return Audit.total(audits)
 
 
 async def put_order(orders: dict[str, Order], request: PutOrder) -> None:
@@ -253,6 +257,11 @@ async def check_range(node: QueryNode, orders: dict[str, Order], named: CheckRan
         return Checked()
     summer = await compute(lambda: RangeSummer(model, long, request.rows))
     place = f"dataset:{holding.name}" if holding else "the input"
+    audits: list[Audit] = []
+
+    def add_stored(rows: Coded) -> None:
+        audits.append(rows.seen.audit)
+        summer.add(rows.batch(), place)
 
     def add(parts: list[Columns]) -> None:
         while parts:
@@ -268,9 +277,9 @@ async def check_range(node: QueryNode, orders: dict[str, Order], named: CheckRan
                 node.scanner(request.reading.question()),
                 range(request.hashes[0], request.hashes[1] + 1),
             )
-            await scanner.read(request.tiles, lambda rows: summer.add(rows.batch(), place), hashes)
+            await scanner.read(request.tiles, add_stored, hashes)
     except UnknownLabel as error:
         return Checked(unknown_label=str(error))
     if null := request.null:
-        return Checked(null_loss=await compute(lambda: summer.null_loss(null)))
-    return Checked(await compute(summer.sums))
+        return Checked(null_loss=await compute(lambda: summer.null_loss(null)), audit=Audit.total(audits))
+    return Checked(await compute(summer.sums), audit=Audit.total(audits))

@@ -13,6 +13,8 @@ from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.paged import is_lost, pieces_of
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.model.problem import Totals
+from elastic_cp.tensor.audit import checksums
+from elastic_cp.tensor.audit.checksums import Checksums
 from elastic_cp.tensor.blocks.row_numbers import renumbered
 from elastic_cp.tensor.blocks.settled import Settled
 from elastic_cp.tensor.blocks.tile_opener import BlockOpener, KeyOpener, Opened, Tally
@@ -30,6 +32,8 @@ from elastic_cp.tensor.tiles.tile_buffer import Bucket, WaitingTiles
 
 TILING_ROW_BYTES = 40
 """While a lane becomes a tile: the scratch memory, the tile and its page."""
+MOST_CHECKED_SLICES = 1 << 16
+"""More are not checked by label, since no audit or table of sums has the labels of a long column."""
 
 
 class Built(msgspec.Struct, frozen=True, eq=False):
@@ -38,6 +42,7 @@ class Built(msgspec.Struct, frozen=True, eq=False):
     tally: Tally
     extent: Extent
     has_two_times: bool
+    checksums: Checksums
 
 
 class BlockBuilder:
@@ -55,7 +60,9 @@ class BlockBuilder:
         self._opened: Opened | None = None
         self._superseded: Settled | None = None
         self._users: dict[int, Array] | None = None
-        self._is_sealed = self._is_finished = False
+        self._checksums: Checksums | None = None
+        """Once it is finished."""
+        self._is_sealed = False
 
     @property
     def is_lost(self) -> bool:
@@ -147,7 +154,7 @@ class BlockBuilder:
         """Takes the dictionary of each of the block's shards. A second call returns the same result."""
         with self._lock:
             opened = self._open()
-            if not self._is_finished:
+            if self._checksums is None:
                 self._count_users(opened)
                 layers = [
                     [dictionaries[s].labels[m] for s in sharding.layer_shards(self._block, m)]
@@ -156,9 +163,14 @@ class BlockBuilder:
                 rows = [self._rows_in(layer, opened.labels[mode], mode) for mode, layer in enumerate(layers)]
                 block = renumbered(opened.block, rows, tuple(sum(map(len, layer)) for layer in layers))
                 self._opened = opened = replace(opened, block=block)
-                self._is_finished = True
+                if self._form.grid.in_hash_order or block.sizes[block.slice_mode] > MOST_CHECKED_SLICES:
+                    layers[block.slice_mode] = []
+                labels = {mode: Labels.concatenate(layer) for mode, layer in enumerate(layers) if layer}
+                self._checksums = checksums.of_block(opened, self._form.schema, labels)
             has_two_times = users.has_two_times(opened.block, self._form.schema)
-            return Built(opened.block, opened.totals, opened.tally, _extent(opened), has_two_times)
+            return Built(
+                opened.block, opened.totals, opened.tally, _extent(opened), has_two_times, self._checksums
+            )
 
     def content_hash(self, expected: int | None) -> int:
         """Of the finished block. A dataset's files cannot change, so there it passes over the entries.

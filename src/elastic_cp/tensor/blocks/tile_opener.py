@@ -14,6 +14,7 @@ from elastic_cp.libraries import address
 from elastic_cp.model.block import Array, Block
 from elastic_cp.model.paging.pool import Claim, Pool
 from elastic_cp.model.problem import Totals
+from elastic_cp.tensor.audit.findings import Audit
 from elastic_cp.tensor.bindings import MOST_FIELDS, call, freed_with
 from elastic_cp.tensor.blocks.entries import Entries
 from elastic_cp.tensor.blocks.giant_cells import PIECE, ROW, VOID, GiantCell
@@ -76,6 +77,9 @@ class Opened(msgspec.Struct, frozen=True, eq=False):
     claim: Claim | None = None
     """For the block's memory, so that the node's next block leaves room for it."""
     sums: Sums | None = None
+    audit: Audit | None = None
+    """Of its own rows, if it was opened from a range of a dataset."""
+    is_binary: bool = False
 
 
 def _integers(*names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -372,7 +376,10 @@ class BlockOpener(_Opener):
         hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)
         tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours, self._incomplete)
         sums = self._sums.finish(block, labels, margins) if self._sums else None
-        return Opened(block, totals, tally, self._rows, labels, margins, self.entries.claim, sums)
+        binary = bool(native.entries & _BINARY)
+        return Opened(
+            block, totals, tally, self._rows, labels, margins, self.entries.claim, sums, None, binary
+        )
 
     def _other_modes(self) -> dict[int, Array]:
         """Each with the row of each of its field's codes."""

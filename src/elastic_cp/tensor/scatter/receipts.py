@@ -30,11 +30,14 @@ class Unsent(msgspec.Struct, frozen=True, array_like=True):
     dropped: int = 0
     superseded: int = 0
     seen: Seen = NOTHING_SEEN
+    stored: int = 0
+    """Those of the dropped rows that an add without a key sends all the same, as incomplete ones."""
 
     def __add__(self, other: "Unsent") -> "Unsent":
         is_known = other.seen == self.seen and not other.seen.has_counts  # Each block adds every piece's.
         seen = self.seen if is_known else self.seen | other.seen
-        return Unsent(self.dropped + other.dropped, self.superseded + other.superseded, seen)
+        dropped, superseded = self.dropped + other.dropped, self.superseded + other.superseded
+        return Unsent(dropped, superseded, seen, self.stored + other.stored)
 
 
 class Stretch(msgspec.Struct, frozen=True, array_like=True):

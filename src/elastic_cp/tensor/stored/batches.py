@@ -91,7 +91,9 @@ class Coded:
         self._kept = [(cut, window.rows(0, cut)) for cut in cuts]
         self._numbers: dict[int, Array] = {}
         self._pairs: dict[Mode, tuple[Array, Labels]] = {}
-        self.seen = replace(window.seen, dark_rows=window.seen.dark_rows - dark_before)
+        self.seen = replace(
+            window.seen, dark_rows=window.seen.dark_rows - dark_before, audit=window.auditor.take()
+        )
         self._dropped = window.dropped - before
         window.seen = replace(window.seen, counts=DayCounts())
         self.values = (

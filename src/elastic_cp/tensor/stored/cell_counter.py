@@ -10,7 +10,6 @@ from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.bindings import call, fresh_bytes
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import Mode
 from elastic_cp.tensor.stored.file_reader import Cut
 from elastic_cp.tensor.stored.window import LEFT_OUT, Question, Window
@@ -83,9 +82,7 @@ class CellCounter:
         if len(cells):
             counts = counts.astype(np.min_scalar_type(256 * int(carries.max()) + 255))
             counts[cells] += (256 * carries).astype(counts.dtype)
-        return CellCounts(
-            self._labels, counts.reshape(self._shape), Unsent(self._window.dropped, 0, self._window.seen)
-        )
+        return CellCounts(self._labels, counts.reshape(self._shape), self._window.unsent())
 
     def _offsets_of(self, file: int) -> dict[int, Array]:
         """By the file's own codes, for the columns that make cells or leave rows out."""

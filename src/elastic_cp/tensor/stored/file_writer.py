@@ -10,19 +10,23 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, Writer
 from elastic_cp.tensor.bindings import fresh_bytes
+from elastic_cp.tensor.empty_cells import IS_VOID
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.stored import file_sums, long_keys
 from elastic_cp.tensor.stored.columns import (
     FILE,
+    VOID,
     Column,
     Narrow,
     NarrowColumn,
     Numbers,
     bits_for,
+    described,
     each,
     pack,
     pack_narrow,
     range_of,
+    unpack,
 )
 from elastic_cp.tensor.stored.file_format import FORMAT, PART, TILE, Heads, Index, checksum
 from elastic_cp.tensor.stored.file_reader import NO_ROWS, OpenFile
@@ -55,6 +59,8 @@ class Written(NamedTuple):
     index_bytes: int
     index_checksum: int
     rows: int
+    uncounted: int
+    """Those that are void or have no date."""
     lists: dict[int, Labels]
     files: list[int]
     """The added files that its rows are from, rising."""
@@ -74,12 +80,18 @@ def _tile_ends(rows: Rows | PackedRows, key_bytes: int) -> Iterable[tuple[int, i
 
 class FileWriter:
     def __init__(
-        self, long_column: Column, columns: Sequence[Column], lists: Mapping[int, Labels], most_rows: int
+        self,
+        long_column: Column,
+        columns: Sequence[Column],
+        lists: Mapping[int, Labels],
+        most_rows: int,
+        undated_bit: int = 0,
     ) -> None:
         """`lists` has the labels by code of each coded column. The file keeps only those that it uses."""
         self.size_bytes = self.held_bytes = 0
         """So far, and in memory."""
-        self.rows = 0
+        self.rows = self._uncounted = 0
+        self._uncounted_bits = IS_VOID | undated_bit
         self._long_column, self._columns, self._lists = long_column, tuple(columns), lists
         self._numbers = {at: np.full(len(own), -1, np.int32) for at, own in lists.items()}
         self._used = np.zeros((len(columns), 1), np.int64)
@@ -154,7 +166,8 @@ class FileWriter:
             index = msgspec.structs.replace(index, part_table=index.part_table + entry)
             append([sums])
         append([end := np.frombuffer(msgspec.msgpack.encode(index), np.uint8)])
-        return Written(data[:filled], len(end), checksum(end), self.rows, lists, sorted(self._files))
+        rows = self.rows, self._uncounted
+        return Written(data[:filled], len(end), checksum(end), *rows, lists, sorted(self._files))
 
     def _pieces(self, section: _Section) -> Iterator[Array]:
         for page in section.spilled:
@@ -193,6 +206,9 @@ class FileWriter:
             else:
                 packed[at] = pack(own)
         packed.update(zip(narrow, pack_narrow(list(narrow.values())), strict=True))
+        if packed[VOID][2]:
+            voids = each(unpack(described(packed[VOID][0], 0, *packed[VOID][1:]), rows.size), rows.size)
+            self._uncounted += int(np.count_nonzero(voids & self._uncounted_bits))
         parts = [
             _Part.of(self._packed(Heads(rows.labels, rows.lengths))),
             *(_Part.of(*packed[at]) for at in sorted(packed)),

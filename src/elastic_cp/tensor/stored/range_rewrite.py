@@ -171,6 +171,10 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     contests: Outcome
     doubted: list[tuple[str, str]]
     """Columns, each with a label that may be the same as an erased one."""
+    undated: int
+    """The gain in rows that are void or have no date, before any are dropped or erased."""
+    refiled: int
+    """Stored rows that were booked to their days afresh."""
 
 
 class NewRows(NamedTuple):
@@ -264,7 +268,8 @@ class Rewriter:
             for index, column in enumerate(self._columns)
             if column.role == "label" and column.name in self._erased
         }
-        self._erased_rows = self._passed_over = self._dropped_from = 0
+        self._erased_rows = self._passed_over = self._dropped_from = self._undated = self._refiled = 0
+        self._counted_cancelled = Counter[int]()
         self._buckets = (
             own for bucket in (new.buckets if new else ()) for own in giants.in_ranges(bucket, pool)
         )
@@ -402,10 +407,12 @@ class Rewriter:
     def _is_full(self) -> bool:
         return sum(writer.held_bytes for writer in self._writers.values()) >= self._most_bytes
 
-    def cancelled(self) -> dict[int, Array]:
-        """The rows that were superseded, by file, for those that are not replaced."""
-        kept = (file for file in self._cancelled if file >= self._replaced)
-        return {file: np.sort(np.concatenate(self._cancelled[file])) for file in sorted(kept)}
+    def cancelled(self) -> dict[int, tuple[Array, int]]:
+        """By file, for those that are not replaced: the rows that were superseded, and how many counted."""
+        kept = sorted(file for file in self._cancelled if file >= self._replaced)
+        return {
+            at: (np.sort(np.concatenate(self._cancelled[at])), self._counted_cancelled[at]) for at in kept
+        }
 
     def counts(self) -> Counts:
         by_day, matcher = Counter[int](), self._matcher
@@ -430,6 +437,8 @@ class Rewriter:
             self._dropped_from,
             msgspec.structs.replace(outcome, written=sorted(self._rows_written.items())),
             sorted(self._doubted.items()),
+            self._undated,
+            self._refiled,
         )
 
     def _end(self, week: int, high: int) -> Ended:
@@ -540,7 +549,7 @@ class Rewriter:
 
     def _counted(self, bulk: PackedRows) -> Rows:
         rows = self._matcher.filed(bulk.unpacked())
-        self._count(rows, 1)
+        self._undated += rows.size - self._count(rows, 1).size
         self._note_files(rows)
         return rows._replace(columns=rows.columns[:ORIGIN])
 
@@ -678,12 +687,12 @@ class Rewriter:
             return map(matcher.numbered, found) if partitioned is new and not are_settled else found
 
         tally = next(iter(matcher.tallied(runs(new))), None)
-        if tally and not are_settled:
-            tally = matcher.settled(tally)
         if self._plan.ranks is not None:
-            winners = tally and self._with_dates(matcher.untallied(tally))
+            winners = tally and self._with_dates(matcher.settled(tally))
             self._merge(winners, stored.rows(group.parts), runs(replaced))
             return
+        if tally and not are_settled:
+            tally = matcher.settled(tally)
         if tally and has_stored and (own := matcher.candidates(self._still_wanted(tally), self._files)).size:
             (self._copies or matcher).meet(Rows.union([*matcher.tallied(runs(stored)), own]))
         for run in runs(new):
@@ -700,7 +709,9 @@ class Rewriter:
             new, cancelled, superseded, passed_over = self._contest.settle(new, stored, self._are_wanted)
             self._matcher.superseded += superseded
             self._passed_over += passed_over
-            self._count(cancelled, -1)
+            self._undated -= cancelled.size - (counted := self._count(cancelled, -1)).size
+            for file, rows in row_matcher.by_file(each(counted.columns[ORIGIN], counted.size)).items():
+                self._counted_cancelled[file] += len(rows)
             for file, rows in row_matcher.by_file(
                 gone := each(cancelled.columns[ORIGIN], cancelled.size)
             ).items():
@@ -712,11 +723,11 @@ class Rewriter:
             self._passed_over += given - new.size
             new = self._bulk.without_returned(new) if self._bulk else new
         if new and new.size:
-            self._count(new, 1)
+            self._undated += new.size - self._count(new, 1).size
             parts.append(new)
         for whole in replaced:
             if self._plan.refiles:
-                self._count(whole := self._with_dates(whole), 1)
+                self._refiled += self._count(whole := self._with_dates(whole), 1).size
             parts.append(row_matcher.without(whole, gone))
         if parts:
             self._write(
@@ -741,7 +752,7 @@ class Rewriter:
 
     def _sifted(self, rows: Rows) -> Rows:
         def erased(is_kept: Array | int) -> Rows:
-            self._erased_rows += self._count(rows.only(np.logical_not(is_kept)), -1)
+            self._erased_rows += self._count(rows.only(np.logical_not(is_kept)), -1).size
             return rows.only(is_kept)
 
         if self._dated and (first := self._plan.first_day) is not None and (self._days < first).any():
@@ -783,12 +794,12 @@ class Rewriter:
             self._doubted[column] = str(labels.slice(at, at + 1).to_list()[0])
         return is_erased
 
-    def _count(self, rows: Rows, sign: int) -> int:
-        """Books rows to their days, and returns their number. Void and undated ones do not count."""
+    def _count(self, rows: Rows, sign: int) -> Rows:
+        """Books rows to their days, and returns those that count. Void and undated ones do not."""
         counted = rows.only(np.logical_not(rows.columns[VOID] & (IS_VOID | self._no_date)))
         codes = each(counted.columns[self._dated] if self._dated else 0, counted.size)
         call("stored_tally", codes, counted.size, sign, self._gains)
-        return counted.size
+        return counted
 
     def _note_files(self, rows: Rows) -> None:
         if self._plan.ranks is not None:
@@ -808,7 +819,7 @@ class Rewriter:
     def _writer(self, week: int) -> FileWriter:
         if week not in self._writers:
             self._writers[week] = FileWriter(
-                self._plan.long_column, self._columns, self._lists, self._most_rows
+                self._plan.long_column, self._columns, self._lists, self._most_rows, self._no_date
             )
         return self._writers[week]
 

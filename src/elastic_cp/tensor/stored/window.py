@@ -14,6 +14,7 @@ from elastic_cp.libraries import address
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.audit.auditor import Auditor
 from elastic_cp.tensor.bindings import PADDING_BYTES, RANGES_WORDS, call
 from elastic_cp.tensor.days import counts, two_columns
 from elastic_cp.tensor.days.calendar import day_of
@@ -26,6 +27,7 @@ from elastic_cp.tensor.input.unknown.darkness import darkness_of
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.labelling.riders import riders_among
+from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import LEAST_RIDERS, Filter, InputOptions, Mode, Schema, Seen
 from elastic_cp.tensor.stored.columns import (
@@ -225,6 +227,14 @@ class Window:
             [at for at, own in tables.items() if (own == LEFT_OUT).any()] for tables in self.codes
         ]
 
+        columns = ((mode, question.columns_of(mode)) for mode in question.schema.modes)
+        self.auditor = Auditor(
+            {mode.name: (at, self.labels_of(mode)) for mode, (at, *second) in columns if at and not second},
+            self.codes,
+            self._sifting,
+            undated_bit(question.stored),
+            has_values=bool(question.schema.value),
+        )
         self._lookups = LookupCheck(
             question.schema, question.options, question.column_of, question.labels_of, self.lists
         )
@@ -233,6 +243,17 @@ class Window:
         if (emptied := question.options.emptied) and (dated := question.stored.dated_mode):
             noons = np.array(list(map(day_of, emptied))) * DAY_S + DAY_S // 2
             self.seen |= selection.days_seen(noons, dated, question.schema, question.options)
+
+    def labels_of(self, mode: Mode) -> Labels:
+        """By common code, for a mode that is made from one short column."""
+        listed = self.lists[self.question.column_of(mode) or 0]
+        if mode.time_part:
+            return Labels.from_arrow(time_labels(listed.values * QUARTER_S, mode.time_part))
+        return self.question.labels_of(mode, listed)
+
+    def unsent(self) -> Unsent:
+        """Once all rows have been taken."""
+        return Unsent(self.dropped, 0, replace(self.seen, audit=self.auditor.take()))
 
     def kept_labels(self, column: int) -> Labels:
         """Its labels by code, with one that is kept in the place of each that is left out."""
@@ -275,6 +296,7 @@ class Window:
         is_kept, live = self._marks(file, cut)
         if (riders := self.question.counted_riders) and len(self.seen.riders) < LEAST_RIDERS:
             self._count_riders(file, cut, is_kept, self.question.column_of(riders))
+        self.auditor.add(file, cut, is_kept, live)
         if self._lookups.is_needed:
             is_wanted, codes = (
                 np.ones(cut.size, np.bool_) if is_kept is None else is_kept.copy(),
@@ -295,7 +317,7 @@ class Window:
             has_void or None in question.sifted or self._darkness or self._seconds[file]
         ):
             return None, cut.size
-        is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live
+        is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live.copy()
         voids = cut.numbers(VOID)
         if has_void:
             is_kept &= voids & IS_VOID == 0
@@ -447,10 +469,7 @@ class Window:
                 codes[mode] = np.repeat(darkness.codes(mode, heads.to_arrow()), cut.lengths)
                 continue
             if mode not in self._dark_codes:
-                part = question.schema.modes[mode].time_part
-                listed = question.labels_of(question.schema.modes[mode], self.lists[column])
-                labels = time_labels(listed.values * QUARTER_S, part) if part else listed.to_arrow()
-                self._dark_codes[mode] = darkness.codes(mode, labels)
+                self._dark_codes[mode] = darkness.codes(mode, self.labels_of(own).to_arrow())
             codes[mode] = self._dark_codes[mode].take(common(column), mode="clip")
         seconds = None
         if question.dark_clock:

@@ -1,0 +1,1 @@
+"""Checks at run time that no row is lost, doubled or put at another label."""
