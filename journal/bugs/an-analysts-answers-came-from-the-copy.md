@@ -9,6 +9,6 @@ Cases: gateway-5a, gateway-5b, gateway-14a, gateway-14b
 
 **Cause.** The gateway answered from the stripped copy, which lacks a handful's components and the lookup's table.
 
-**Fix.** A dataset is questioned with the whole result, and [the answer is withheld from last](../riders-are-counted-at-the-load.md). `score` refuses a copy that lacks components. The gateway renumbers names when it starts from the copy; moving all renumbering there would have misnamed the components of clients that are already installed.
+**Fix.** A dataset is questioned with the whole result, and [the answer is withheld from last](../riders-are-counted-at-the-load.md). Of over a million riders the gateway fetches no rows, and puts back the lists that such an export lacks. `score` refuses a copy that lacks components. The gateway renumbers names when it starts from the copy; moving all renumbering there would have misnamed the components of clients that are already installed.
 
 **Test.** `test_sizes_and_names_go_by_the_numbers_of_the_stripped_result` and `test_an_analyst_can_question_a_fit_that_has_a_lookup` in `tests/gateway/test_privacy.py`.

@@ -75,6 +75,32 @@ def test_a_stripped_copy_has_one_public_mode_in_each_table(chain, tmp_path):
     assert not sums_in(chain[1].strip(tmp_path / "undated", omit="hour-of-week"))
 
 
+def test_neither_a_copy_nor_an_erased_result_has_the_busiest_cards_counts(cluster, tmp_path):
+    taps = week(0)
+    busy = taps.sample(700, random_state=0).assign(card="X", station=["Stop 01"] * 400 + ["Stop 02"] * 300)
+    result = elastic_cp.fit(pd.concat([taps, busy]), 1, tmp_path / "out", modes=MODES, cluster=cluster)
+    assert result.sums("own").busiest["station"] == {"Stop 01": 400, "Stop 02": 300}
+    copy = result.strip(tmp_path / "copy")
+    elastic_cp.erase(result.path, labels={"card": ["X"]})
+    for own in (copy, elastic_cp.Result(result.path)):
+        assert {most for axis in own.sums("own").busiest.values() for most in axis.values()} <= {
+            256,
+            512,
+            1024,
+        }
+
+
+def test_a_copy_without_dates_has_no_days_of_erased_rows(cluster, tmp_path):
+    (dataset := cluster.dataset("dated")).add(week(0), modes=["card", "station", "time"])
+    dataset.erase({"card": [f"C{number}" for number in range(12)]})
+    for name, time in (("private", "time:date"), ("none", "station")):
+        result = elastic_cp.fit(
+            dataset, 1, modes=list(dict.fromkeys(["card", "station", time])), cluster=cluster
+        )
+        whole, shown = (own.summary.dataset.erased_rows for own in (result, result.strip(tmp_path / name)))
+        assert whole.by_day and not shown.by_day and shown.rows == whole.rows
+
+
 def test_an_erased_label_leaves_the_sums(cluster, chain, tmp_path):
     result = elastic_cp.fit(week(1), cluster=cluster, warm_start=chain[0], out=tmp_path / "out")
     elastic_cp.erase(result.path, labels={"station": [RARE, "Stop 01"]})

@@ -1,7 +1,9 @@
 """Nothing that a viewer or an analyst can get names a card, or tells of a few riders."""
 
 import json
+import os
 import re
+import signal
 from datetime import date, timedelta
 from functools import partial
 
@@ -216,6 +218,49 @@ def test_an_analyst_can_question_a_fit_that_has_a_lookup(site):
     )
     some = elastic_cp.fit("dataset:taps", 3, modes=TAP_MODES, where="zone=M,N,E,B", **first, **on)
     assert len(elastic_cp.changes(some, "dataset:taps", by="station", **on)) == 4
+
+
+def test_no_refusal_tells_when_a_lone_rider_travelled(site):
+    days = {
+        own.date() for own in week(0).filter(pc.field("station") == LONELY_STATION)["tapped_at"].to_pylist()
+    }
+    assert 0 < len(days) < 7
+    for where in (f"station={LONELY_STATION}", f"station!={LONELY_STATION}"):
+        submit = partial(attempt, site.of("analyst").submit, "dataset:taps", 1, modes=TAP_MODES)
+        answers = [submit(where=where, since=day, until=day) for day in (min(days), date(2025, 3, 8))]
+        answers += [submit(where=[where, f"tapped_at:hour={hour}"]) for hour in (8, 13)]
+        assert {(type(own), str(own)) for own in answers} == {(Forbidden, str(answers[0]))}
+
+
+def test_a_code_like_a_weekday_bars_a_lookup_only_where_it_is_used(site):
+    stations = week(0)["station"].unique().to_pylist()
+    table = {"station": stations, "zone": [own[0] for own in stations], "code": ["SUN", *stations[1:]]}
+    fit = partial(elastic_cp.fit, "dataset:taps", 1, cluster=site.of("analyst"))
+    earlier = fit(modes=["card", "zone"], lookup={"station": table})
+    with pytest.raises(Forbidden, match="a column like code"):
+        fit(modes=["card", "code"], warm_start=earlier)
+
+
+def test_an_unloaded_week_does_not_keep_riders_from_being_counted(site):
+    (dataset := site.cluster.dataset("gap")).add(site.folder / "taps", modes=COLUMNS, no_key=True)
+    dataset.unload("2025-03-10")
+    site.of("analyst").submit("dataset:gap", 1, modes=TAP_MODES, where="fare=pass", **LAST_WEEK).wait()
+    assert site.of("viewer").dataset("gap").show().rows == 3 * len(week(0))
+
+
+def test_an_analysts_fit_stalls_while_its_riders_cannot_be_counted(site):
+    analyst, paused = site.of("analyst"), [node.pid for node in site.cluster.nodes()]
+    earlier = elastic_cp.fit("dataset:taps", 1, modes=TAP_MODES, cluster=analyst)
+    try:
+        for pid in paused:
+            os.kill(pid, signal.SIGSTOP)
+        for options in ({"modes": TAP_MODES, "where": "station=Harbour"}, {"warm_start": earlier}):
+            with pytest.raises(elastic_cp.Stalled):
+                analyst.submit("dataset:taps", 1, stall_timeout=1, **options)
+    finally:
+        for pid in paused:
+            os.kill(pid, signal.SIGCONT)
+    site.cluster.wait_for_nodes()
 
 
 def test_ordinary_filters_and_dates_are_open(site):

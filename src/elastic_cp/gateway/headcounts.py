@@ -4,6 +4,8 @@ Rules:
 - The rows that are read must be those of `LEAST_RIDERS`. A fit's own load counts them again, for its result.
 - The rows that filters leave out must be nobody's, or a `HANDFUL` of riders'. Otherwise the same question
   without those filters would differ by their trips. That holds for each filter, each column's, and all.
+- Whether a question is refused must not tell when a few riders travelled. So a time at which they have no
+  row is refused as one at which they have.
 
 Two questions that each pass can still differ by one rider. Only noise in every answer would prevent that.
 """
@@ -31,6 +33,7 @@ from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.query.census import count_labels
 from elastic_cp.protocol.query.scheduler import run_query
 from elastic_cp.protocol.windows.versions import existing
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, date_of
 from elastic_cp.tensor.input.lookups import giving
 from elastic_cp.tensor.labelling.riders import riders_among
 from elastic_cp.tensor.labelling.users import HANDFUL
@@ -64,9 +67,7 @@ class Headcounts:
         async def check() -> None:
             while True:
                 try:
-                    await self._require_many(
-                        dataset, InputOptions() if is_fit and not options.where else options
-                    )
+                    await self._require_many(dataset, options, is_fit)
                     return await self._require_broad_filters(dataset, options)
                 except ElasticError as error:
                     if isinstance(error, InputError):
@@ -95,21 +96,25 @@ class Headcounts:
 
         return await every(map(judged, datasets))
 
-    async def _require_many(self, dataset: str, options: InputOptions) -> None:
-        """Where there is no row, a refusal for that must not tell on which days a few riders stayed home."""
-        places = tuple(own for own in options.where if not own.time_part)
-        at_any_time = replace(options, since=None, until=None, closed=None, unknown=None, where=places)
-        if (
-            0
-            < (await self._riders(dataset, options) or await self._riders(dataset, at_any_time))
-            < LEAST_RIDERS
-        ):
-            raise needs_labels(f"that is withheld, since {FEW}. It")
+    async def _require_many(self, dataset: str, options: InputOptions, is_fit: bool) -> None:
+        """A filter that no row passes is taken for a misspelling, which the job's own refusal explains."""
+        refusal = needs_labels(f"that is withheld, since {FEW}. It")
+        if 0 < await self._riders(dataset, InputOptions()) < LEAST_RIDERS:
+            raise refusal
+        where = [own for own in options.where if not own.is_of_dataset]
+        if (is_fit and not where) or (count := await self._riders(dataset, options)) >= LEAST_RIDERS:
+            return
+        alone = (_at_any_time(replace(options, where=(own,))) for own in where)
+        if count or (where and all([await self._riders(dataset, own) for own in alone])):
+            raise refusal
 
     async def _require_broad_filters(self, dataset: str, options: InputOptions) -> None:
         for own, beside in _contexts(options):
             left_out = replace(options, where=(*beside, replace(own, keeps=not own.keeps)))
-            if 0 < await self._riders(dataset, left_out, HANDFUL, own) < HANDFUL:
+            count = await self._riders(dataset, left_out, HANDFUL, own)
+            if not (count or own.time_part):
+                count = await self._riders(dataset, _at_any_time(left_out), HANDFUL, own)
+            if 0 < count < HANDFUL:
                 whose = "the earlier result's " * own.is_inherited
                 raise needs_labels(
                     f"{whose}--where {own.name[:100]} leaves out fewer than {HANDFUL} riders. That"
@@ -130,6 +135,10 @@ class Headcounts:
         others = [own for own in named if own.strip().lower() != riders.source.lower()]
         others = others if options.modes else others[:1]
         options = replace(options, modes=(riders.source, *others)[:MOST_MODES], shape=None)
+        if record.unloaded and not (options.since or options.until):
+            mondays = (DAYS_A_WEEK * week - 3 for week in sorted(record.unloaded))
+            days = (date_of(monday + day) for monday in mondays for day in range(DAYS_A_WEEK))
+            options = replace(options, closed=tuple(days))
         key = record.id, record.version, enough, xxhash.xxh3_128_digest(msgspec.msgpack.encode(options))
         count = self._counts.pop(key, None)
         if count is None or (count.done() and (count.cancelled() or count.exception())):
@@ -141,6 +150,11 @@ class Headcounts:
         if len(self._counts) > MOST_KEPT:
             del self._counts[next(iter(self._counts))]
         return await asyncio.shield(count)
+
+
+def _at_any_time(options: InputOptions) -> InputOptions:
+    places = tuple(own for own in options.where if not own.time_part)
+    return replace(options, since=None, until=None, closed=None, unknown=None, where=places)
 
 
 def _contexts(options: InputOptions) -> Iterator[tuple[Filter, tuple[Filter, ...]]]:

@@ -3,6 +3,7 @@
 It may choose rows only by time and by public columns, and no mode is public but on the operator's word.
 """
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -38,8 +39,11 @@ def _is_a_place(token: Token, column: str) -> bool:
     return is_public_by_name(column.strip().lower(), token.public)
 
 
-def check_derived(token: Token, modes: Sequence[str], lookups: Sequence[Lookup]) -> None:
-    """A derived column must not pass for riders, who are counted, or for one whose every label is shown."""
+def check_derived(token: Token, modes: Sequence[str], lookups: Sequence[Lookup], used: Sequence[str]) -> None:
+    """A derived column must not pass for riders, who are counted, or for one whose every label is shown.
+
+    Filters could leave only its weekdays, so one is enough in a column that is `used`. Empty stands for all.
+    """
     for mode in (own for own in modes if "+" in own and ":" not in own):
         if not all(_is_a_place(token, half) for half in mode.split("+")):
             raise needs_labels(f"the pair {mode[:100]}")
@@ -47,11 +51,21 @@ def check_derived(token: Token, modes: Sequence[str], lookups: Sequence[Lookup])
         if not _is_a_place(token, own.column):
             raise needs_labels(f"--lookup by anything but {', '.join((*SHOWN_BY_NAME, *token.public))}")
         for name in own.gives:
-            is_shown = is_open(token, name, None) or any(
-                each.lower() in WEEKDAYS for each in own.cells(name)[1]
-            )
+            share = any if not used or name.lower() in _columns_in(used) else all
+            has_weekdays = share(each.lower() in WEEKDAYS for each in own.cells(name)[1])
+            is_shown = is_open(token, name, None) or has_weekdays
             if are_riders(name) or {*":+"} & {*name} or (is_shown and own.column.lower() not in token.public):
                 raise needs_labels(f"--lookup with a column like {name[:100]}, of riders, hours or weekdays,")
+
+
+def _columns_in(names: Sequence[str]) -> set[str]:
+    return {own.strip().lower() for name in names for own in (name, *re.split("[:+]", name))}
+
+
+def handed_on(earlier: Summary, modes: Sequence[str]) -> list[Lookup]:
+    """Its lookups that give one of these modes, which it has not. Nobody has judged those columns yet."""
+    new = _columns_in(modes) - _columns_in(earlier.modes)
+    return [own for own in earlier.reading().lookup if new.intersection(map(str.lower, own.gives))]
 
 
 def check_filters(

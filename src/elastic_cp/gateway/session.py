@@ -15,6 +15,7 @@ import elastic_cp
 from elastic_cp.client.api.changes import LISTED, changes
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.datasets import Dataset
+from elastic_cp.client.api.description import summary_of_the_load
 from elastic_cp.client.api.forwarding import FUNCTIONS
 from elastic_cp.client.api.job import Job
 from elastic_cp.client.api.machines import Machine
@@ -32,6 +33,8 @@ from elastic_cp.gateway.acting import ActingCluster, job_id
 from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.gateway.masking import masked
 from elastic_cp.gateway.unpacking import Unpacking, parameters_of, typed
+from elastic_cp.protocol.access.label_files import with_lists
+from elastic_cp.protocol.access.patience import Patience
 from elastic_cp.protocol.core import headcount
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import DatasetRecord, VersionRead, named_by
@@ -202,18 +205,19 @@ class Session:
             raise rules.needs_labels("--mode")
         if self._is_of_own_files:
             return
-        lookups = arguments.get("lookup", ())
-        privacy.check_derived(self._token, modes, lookups)
+        lookups, by = arguments.get("lookup", ()), several(arguments.get("by", ()))
+        earlier, columns = arguments.get("warm_start") or arguments.get("result"), list[str]()
         if name := dataset_in(arguments.get("data")):
             record, where = self._cluster.dataset(name)._record(), arguments.get("where", [])
-            dated_by = _dated_by(record)
-            self._known.update(
-                own for mode in (record.schema.modes if record.schema else ()) for own in mode.sources
-            )
-            privacy.check_times(self._token, [*modes, *(own["name"] for own in where)], dated_by)
-            privacy.check_filters(self._token, where, lookups, dated_by)
-        if "by" in arguments and "result" in arguments:
-            privacy.check_by(self._copies["result"].summary, several(arguments["by"]))
+            columns = [own for mode in (record.schema.modes if record.schema else ()) for own in mode.sources]
+            self._known.update(columns)
+            privacy.check_times(self._token, [*modes, *(own["name"] for own in where)], _dated_by(record))
+            privacy.check_filters(self._token, where, lookups, _dated_by(record))
+        fitted = modes or (earlier.modes if earlier else ())
+        lookups = [*lookups, *(privacy.handed_on(earlier.summary, modes) if earlier else ())]
+        privacy.check_derived(self._token, modes, lookups, [*fitted, *by, *columns] if fitted else [])
+        if by and "result" in arguments:
+            privacy.check_by(self._copies["result"].summary, by)
 
     def _is_own_input(self, job: Status | JobRecord) -> bool:
         """Whether this very token sent the job's files."""
@@ -243,6 +247,14 @@ class Session:
         result = self._cluster._job(job).export(
             self._new_folder(job), version=version, omit=omit, stall_timeout=stall_timeout, **more
         )
+        if omit:  # That has taken out its lists too, by which a question must read the dataset.
+            patience = Patience(stall_timeout)
+            record = self._cluster._run(patience.during(with_lists(self._cluster._control, record, patience)))
+            options = summary_of_the_load(record).options
+            lists = {name: options[name] for name in ("where", "leave_out", "lookup")}
+            result.summary = replace(
+                result.summary, options=result.summary.options | lists, withheld_lists={}
+            )
         is_own = self._is_own_input(record)
         summary = privacy.with_allowed_public(self._token, result.summary, dated_by, is_own)
         if not (self._token.sees_labels or is_own):

@@ -97,7 +97,7 @@ async def _described(
     control: Control, record: JobRecord, omit: Collection[str], patience: Patience
 ) -> Description:
     record = await with_lists(control, record, patience)
-    summary = public.recorded(_summary_of_the_load(record), record)
+    summary = public.recorded(summary_of_the_load(record), record)
     summary, judged = await with_label_facts(summary, control, record, patience)
     whole = with_reading_compared(summary)
     sums = await fetched_sums(control, record, whole, patience)
@@ -121,7 +121,7 @@ def _for_a_comparison(files: Mapping[str, bytes]) -> dict[str, Sums | None]:
     return {whose: unwritten_sums(files, whose) for whose in (OWN, EARLIER)}
 
 
-def _summary_of_the_load(record: JobRecord) -> Summary:
+def summary_of_the_load(record: JobRecord) -> Summary:
     layout, spec = record.layout, record.spec
     assert layout
     assert spec

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from elastic_cp import resources
 from elastic_cp.client.results.factor import damage_named
 from elastic_cp.client.results.folder import ResultFolder, previous_file
+from elastic_cp.client.results.kept_sums import blurred
 from elastic_cp.client.results.layout import EARLIER, FIRST, OWN
 from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.staging_folder import staged
@@ -111,7 +112,7 @@ class Erasure:
             finally:
                 result.check_unchanged()
             for whose, sums in self._sums.items():
-                write_sums(staging / DRAFT, whose, sums)
+                write_sums(staging / DRAFT, whose, blurred(sums) if self.held else sums)
             replace(self._summary, spread=spread, erased_indices=indices, erasure=secrets.token_hex(8)).write(
                 staging / DRAFT
             )

@@ -46,6 +46,9 @@ class DatasetVersion(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     erased_rows: ErasedRows = NONE_ERASED
 
+    def without_days(self) -> "DatasetVersion":
+        return replace(self, erased_rows=ErasedRows(self.erased_rows.rows))
+
 
 class SavedVersion(msgspec.Struct, frozen=True):
     version: int
@@ -427,6 +430,14 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
     def without_dates_of(self, modes: Collection[str]) -> "Summary":
         """`dates` are those of one mode's column. They go with that mode, and where they are private."""
+        summary = self._without_own_dates(modes)
+        origin = summary.warm_start
+        if summary.dates and (origin is None or origin.dates):
+            return summary
+        origin = origin and replace(origin, dataset=origin.dataset and origin.dataset.without_days())
+        return replace(summary, dataset=self.dataset and self.dataset.without_days(), warm_start=origin)
+
+    def _without_own_dates(self, modes: Collection[str]) -> "Summary":
         sources, origin = self.date_sources, self.warm_start
         origin = origin and replace(origin, dates=[], incomplete=_without_days(origin.incomplete))
         is_kept = set(modes).isdisjoint(sources)
