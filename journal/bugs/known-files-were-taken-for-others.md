@@ -11,6 +11,7 @@ Cases: datasets-2, datasets-4, datasets-9, datasets-10, K13
 | Without a key, `day.csv.gz` counted again as `day.csv.zst`. With a new gzip header it was refused as changed. | The plain bytes were hashed only with a key. | They always are, also at a known path. |
 | With `--order added`, the second night's `inbox/taps.csv` was refused. | A name was free only if its old bytes were listed elsewhere. | With that order, other bytes are a new file, unless they only lack erased riders. |
 | A file from which an erased rider was edited out was refused, if one of its rows was dropped and corrected later. | A dropped row met no rival, so its corrector was not among the files that it had lost to. | Any file that follows may have such a key. |
+| So was one with rows of an erased station, while another week was unloaded. A random story found that. | Only a file with dropped rows was trusted to meet that week's keys later. | So is every file that is read again for them. |
 | After a feed moved to a folder that sorts later, its late file took corrections back unasked. | The add looked for a vanished folder only if the new file lost. | It also looks if the new file wins by its folder alone, and asks once for `--moved` or `--order`. |
 
 **Wrong guess.** Comparing the folders whose names are stored columns is not enough. If a file has a column `date` of its own, a folder `date=…` gives it nothing. So a reader says which columns it took from folders.

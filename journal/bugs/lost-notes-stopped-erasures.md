@@ -19,7 +19,7 @@ Cases: cluster 14
 | The folder, without a key | 3,095 | Refused, since the old files counted as repeats |
 | The new file alone | 3,095 | 3,106: its 11 rows of erased riders were in |
 
-**Why no fix is possible.** Take two datasets of the same files. One has erased a rider who has no row yet, and the other another such rider. Their tiles are equal, and only the digests differ. The next file has both riders, so an add without the digests is wrong for one of them. Keeping the digests elsewhere too is only one more copy, and the bug is about the loss of all. So adds stall until a copy is back, or the dataset is begun again and its erasures are repeated.
+**Why no fix is possible.** Take two datasets of the same files. One has erased a rider who has no row yet, and the other another such rider. Their tiles are equal, and only the digests differ. The next file has both riders, so an add without the digests is wrong for one of them. Keeping the digests elsewhere too is only one more copy, and the bug is about the loss of all. So adds stall until a copy is back, or the dataset is begun again. It then [takes its erasures from the receipts](a-dataset-that-was-begun-again-had-its-erased-riders.md), unless those are lost too.
 
 An undated dataset still has no week to unload, which was not attempted. Full disks have [their own entry](an-erasure-needs-room.md).
 

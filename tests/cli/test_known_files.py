@@ -114,3 +114,15 @@ def test_where_equal_rows_are_usual_only_a_day_that_comes_again_is_refused(datas
     with pytest.raises(InputError, match=rf"b\.csv repeats 600 rows of {day(1)} .*a\.csv"):
         add("b.csv", taps(1, 600) + taps(3, 6000))
     assert add("b.csv", taps(1, 600), allow_overlap=True) == 3003
+
+
+def test_a_trimmed_file_is_known_beside_an_erased_station_and_an_unloaded_week(dataset, tmp_path):
+    write(tmp_path / "0.csv", taps(0))
+    write(tmp_path / "1.csv", rows := taps(7) + changed(taps(8)[:3], station=lambda _: "Gone"))
+    write(tmp_path / "2.csv", voided(taps(7)[:5]))
+    dataset.add(tmp_path, modes=STORED, key=KEY)
+    dataset.unload(day(0))
+    dataset.erase({"station": ["Gone"], "card": [gone := rows[50]["card"]]})
+    write(tmp_path / "1.csv", [row for row in rows if row["card"] != gone])
+    dataset.add(tmp_path)
+    assert dataset.show().rows == sum(row["card"] != gone for row in taps(0) + taps(7))

@@ -150,5 +150,5 @@ def test_what_must_be_gone_is_nowhere(tmp_path, seed):
         history.require_gone([label.encode() for label in history.erased])
         salt = history.dataset._record().salt
         assert places_of([salt], tmp_path / "cluster")
-        history.dataset.delete()
+        history.dataset.delete(forget_erasures=True)
         history.require_gone([salt])

@@ -312,13 +312,16 @@ def delete(
     name: Name,
     cluster: p.ClusterPath,
     yes: Annotated[bool, Option("--yes", help="Do not ask at a terminal.")] = False,
+    forget_erasures: Annotated[
+        bool, Option("--forget-erasures", help="Let a new dataset of this name have its erased riders.")
+    ] = False,
 ) -> None:
     """Remove a dataset from every node, also from nodes that return later."""
     with showing_stalls(cluster) as connected:
         dataset = connected.dataset(name)
-        if not yes and _is_at_a_terminal():
+        if not yes and _is_at_a_terminal() and name in (own.name for own in connected.datasets()):
             _ask(f"Delete dataset {name}, with its {_rows(dataset.show().rows)} rows, for good?")
-        dataset.delete()
+        dataset.delete(forget_erasures=forget_erasures)
     answer(f"dataset {name}: deleted")
 
 

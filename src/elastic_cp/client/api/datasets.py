@@ -201,9 +201,12 @@ class Dataset:
         self._record()
         return self._change(Change(dataset=self.name, reopens=True), stall_timeout, on_status)
 
-    def delete(self) -> None:
-        """Removes it from every node, also from those that return later. Jobs that read it go on."""
-        self._run(delete_dataset(self._control, self.name))
+    def delete(self, *, forget_erasures: bool = False) -> None:
+        """Removes it from every node, also from those that return later. Jobs that read it go on.
+
+        A new dataset of its name leaves its erased labels out too, unless you `forget_erasures`.
+        """
+        self._run(delete_dataset(self._control, self.name, keeps_erasures=not forget_erasures))
 
     def show(self) -> DatasetFacts:
         record, state = self._run(dataset_state(self._control, self.name))

@@ -44,23 +44,26 @@ async def dataset_states(control: Control) -> list[DatasetState]:
     return await _without_a_leader(control, records) if records else []
 
 
-async def delete_dataset(control: Control, name: str) -> None:
+async def delete_dataset(control: Control, name: str, *, keeps_erasures: bool = False) -> None:
     """Jobs that read it go on. Its files then leave every disk, however late a machine returns."""
     life = control.meant or await control.dataset_life(checked_name(name))
 
     def meant(record: DatasetRecord | None) -> DatasetRecord:
-        if str((record := _existing(name, record)).deleted_in) != life:
+        record = record if record and record.erased_in and not keeps_erasures else _existing(name, record)
+        if str(record.deleted_in) != life:
             raise InputError(f"dataset {name} was made after this was asked, so it is not deleted")
         return record
 
     jobs, _ = await control.registry.readable_jobs()
     meant(await control.registry.dataset(name))  # So none of those jobs is of a later dataset.
     for job in traces.changes_of(name, jobs.values()):
-        if job.change and not job.ended:  # An add would begin a new dataset, which knows no erasure.
+        if job.change and not job.ended:  # An add would begin a new dataset.
             with contextlib.suppress(InputError):
                 await control.amend(job.id, Cancel(control.wall_clock(), job.restarts), control.unspent)
     await _until_readers_have_begun(control, name)
-    await control.registry.update_dataset(name, lambda record: meant(record).emptied(), await control.once())
+    await control.registry.update_dataset(
+        name, lambda record: meant(record).emptied(keeps_erasures=keeps_erasures), await control.once()
+    )
 
 
 async def _until_readers_have_begun(control: Control, name: str) -> None:

@@ -18,7 +18,7 @@ from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.windows.versions import as_said, complete_options, existing
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.source import Schema
-from elastic_cp.tensor.stored import filter_erasure, precedence, schemas
+from elastic_cp.tensor.stored import erasures, filter_erasure, precedence, schemas
 from elastic_cp.tensor.stored.columns import week_of
 
 
@@ -112,6 +112,9 @@ async def _plan_add(own: Intent, listing: add_steps.Listing) -> None:
     own.inputs, own.notes, own.has_moved_files = await add_steps.planned(
         view, own.dataset, own.notes, listing
     )
+    if own.inputs and dataset.erased_in and not dataset.exists:
+        columns, erased = schemas.as_stored(own.inputs.schema), await receipts.inherited(view, dataset)
+        own.notes = replace(own.notes, erased=erasures.carried_over(dataset.name, columns, erased))
 
 
 async def _plan_erasure(own: Intent) -> None:

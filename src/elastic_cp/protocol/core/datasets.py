@@ -420,9 +420,9 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         is_noted = self.restored_in == version and not self.keeps_files
         return self if is_noted else replace(self, restored_in=version, keeps_files=False)
 
-    def emptied(self) -> "DatasetRecord":
-        """What is left of a deleted dataset."""
-        kept = {
-            name: getattr(self, name) for name in ("name", "id", "claim", "changes", "keeps_files", "era")
-        }
+    def emptied(self, *, keeps_erasures: bool = False) -> "DatasetRecord":
+        """What is left of a deleted dataset. With the salt, the next of its name can read its receipts."""
+        names = ["name", "id", "claim", "changes", "keeps_files", "era"]
+        names += ("salt", "erased_in") if keeps_erasures and self.erased_in else ()
+        kept = {name: getattr(self, name) for name in names}
         return self.followed_by(DatasetRecord(deleted_in=self.version + 1, marked=self.marked, **kept))

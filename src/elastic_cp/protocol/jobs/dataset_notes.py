@@ -20,7 +20,8 @@ def of(
     if waits := pending(record, jobs, known, alive):
         causes = (("job", waits.jobs), ("machine", waits.machines))
         on = " and".join(f" on {kind} {some(names)}" for kind, names in causes if names)
-        yield f"the {'erasure' if record.erased_in else 'deletion'} of dataset {record.name} is pending{on}"
+        what = "erasure" if record.erased_in > record.deleted_in else "deletion"
+        yield f"the {what} of dataset {record.name} is pending{on}"
     if tombstoned := sum(own.is_tombstoned for own in record.tile_files):
         yield (
             f"dataset {record.name} has {tombstoned:,} files with erased rows, which no job reads. They are "

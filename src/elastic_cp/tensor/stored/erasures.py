@@ -91,6 +91,17 @@ def column_called(dataset: str, columns: Schema, name: str) -> Mode:
     return column
 
 
+def carried_over(dataset: str, columns: Schema, erased: Mapping[str, bytes]) -> dict[str, bytes]:
+    """A deleted dataset's digests, by the columns of the next one of its name."""
+    found = {own.name.lower(): own.name for own in columns.modes if not own.time_part}
+    for name in (own for own in erased if own.lower() not in found):
+        raise InputError(
+            f"labels of {name!r} were erased from the earlier dataset {dataset}, but this one would not "
+            f"store that column. Store it; or run `elastic-cp dataset delete {dataset} --forget-erasures`"
+        )
+    return {found[name.lower()]: own for name, own in erased.items()}
+
+
 def as_stored(labels: Sequence[str], column: Mode, options: InputOptions) -> list[str]:
     """As the column would hold them. One of integers may yet become one of text."""
     texts, of_text = text_array(labels), Mode(name=column.name, kind="text", label_type="string")

@@ -140,8 +140,8 @@ class _Comparison:
         keys, _, fates = (own[is_due] for own in idle)
         has_dropped = number < self._dataset.dropped_from
         may_be_absent = np.isin(fates, [Fate.ABSENT, *[Fate.VOID] * has_dropped])
-        # Nothing tells an unloaded week's keys. But a file with dropped rows is read again to meet them.
-        may_be_absent &= has_dropped or not self._dataset.unloaded
+        # Nothing tells an unloaded week's keys. But an incomplete file is read again to meet them.
+        may_be_absent &= number in self._incomplete or not self._dataset.unloaded
         by_column = bool(self._columns.order)
         later = await self._compute(partial(file_order.winners, self._added, number, by_column=by_column))
         # A row that had left met no rival, so any file that follows may have its key.

@@ -17,10 +17,12 @@ import hashlib
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core import label_files, stored_format
 from elastic_cp.protocol.core.backup_folders import RECEIPTS
@@ -224,6 +226,27 @@ async def read(
         ):
             return found
     return None
+
+
+async def inherited(view: View, record: DatasetRecord) -> dict[str, bytes]:
+    """The digests that a deleted dataset has left to the next of its name."""
+    listings, own = (
+        await saved_records.list_disks(view.down, view.cluster.members, record.id),
+        Stem.of(record),
+    )
+    erased, latest = dict[str, bytes](), 0
+    for stem, names in by_stem(names_in(record, listings)).items():
+        if (stem.salt, stem.era) == (own.salt, own.era) and (
+            found := await read(view.cluster, record, names, listings)
+        ):
+            erased = await view.cluster.host.threads.compute(partial(joined, erased, found.erased))
+            latest = max(latest, stem.version)
+    if latest < own.version:
+        raise InputError(
+            f"no running node can tell who was erased from the earlier dataset {record.name}. Start its "
+            f"machines; or run `elastic-cp dataset delete {record.name} --forget-erasures`, and repeat them"
+        )
+    return erased
 
 
 async def erased_in(
