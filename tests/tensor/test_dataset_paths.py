@@ -76,7 +76,7 @@ class Feed:
             if labels:
                 own = {"name": name, "keeps": rng.random() < 0.5, "labels": sorted(labels), "is_list": True}
                 options["where"].append(own)
-        if rng.random() < 0.4 and TIMES.keys() & {*modes}:
+        if rng.random() < 0.4:
             since = MONDAY.date() + timedelta(rng.choice([0, 3, 7]))
             options |= {"since": since, "until": since + timedelta(rng.choice([6, 9]))}
         if LOOKED_UP.keys() & {*modes, *(own["name"] for own in options["where"])}:
@@ -115,7 +115,7 @@ class Feed:
                 patch.setattr(cell_tables, "MOST_ADDED_CELLS", most)
                 if (cells := dataset.counted_cells(**options)) is not None:
                     yield "counted cells", cells
-        if "card" not in modes or PAIR in modes or any(own["name"] == PAIR for own in options["where"]):
+        if "card" not in modes or PAIR in modes:
             return
         for path, (bits, limits) in INNER_PATHS.items():
             with pytest.MonkeyPatch.context() as patch:
@@ -125,7 +125,7 @@ class Feed:
                 yield path, dataset.opened_cells(rng.choice([1, 3]), **options)
 
 
-FILTERED = ["card", "station", "fare", "district", "time:hour"]
+FILTERED = ["card", "station", "fare", "district", "time:hour", PAIR]
 INNER_PATHS = {
     "tiles": (0, []),
     "events with AVX2": (256, [(opener, "BUCKET_ROWS", 100)]),

@@ -24,7 +24,7 @@ from elastic_cp.tensor.days.calendar import (
     joined_hours,
 )
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_batch, hours_of_quarters
-from elastic_cp.tensor.days.two_columns import compared_times, hours_of_rows
+from elastic_cp.tensor.days.two_columns import compared_times
 from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.input.unknown.mode_match import with_own_widening
 from elastic_cp.tensor.labelling.labels import Labels
@@ -133,8 +133,6 @@ class Margin(msgspec.Struct, eq=False):
         """As `add_batches`, but a label or a time is looked at once, and not once a row."""
         question, clock, dated = coded.question, self.clock, coded.question.schema.dated_mode
         modes, told = question.schema.modes, {clock.days, clock.hours} if clock else set()
-        if not dated and question.other_times and (column := question.stored.dated_mode):
-            self.days = joined_hours(self.days + hours_of_rows(coded.times(column).take(coded.codes(column))))
         if not dated or any(
             own.name in told and question.column_of(own) != question.column_of(dated) for own in modes
         ):

@@ -524,6 +524,11 @@ class Seen(msgspec.Struct, frozen=True, array_like=True):
         """Otherwise joining it twice changes nothing."""
         return bool(self.dark_rows or self.rows_on_their_date or self.day_hours or self.counts or self.audit)
 
+    def without_counts(self) -> "Seen":
+        """What may be joined again."""
+        tuples = {name: () for name in self.__struct_fields__ if isinstance(getattr(self, name), tuple)}
+        return msgspec.structs.replace(self, dark_rows=0, counts=DayCounts(), audit=Audit(), **tuples)
+
     def without(self, marks: np.ndarray) -> "Seen":
         """Some incomplete rows no longer count here."""
         gone, counted = tallied(marks), self.counts.incomplete

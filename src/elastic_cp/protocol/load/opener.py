@@ -93,5 +93,5 @@ async def open_block(
         _, portions = await both(compute(partial(open_buckets, step, portions)), read(following))
         progress.note_step(session, ends, step := following)
     await compute(partial(open_buckets, step, portions))
-    opened, unsent = await compute(opener.finish), window.unsent()
+    opened, unsent = await compute(opener.finish), window.take_unsent()
     return replace(opened, rows=window.kept, audit=unsent.seen.audit), unsent

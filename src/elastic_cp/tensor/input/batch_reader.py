@@ -190,6 +190,9 @@ def _with_others(
         table, date_column.named_among(schema, others, options), options, are_named=True
     ):
         schema = replace(schema, dating_column=column)
+    if (options.since or options.until) and not (schema.dated_mode or schema.dating_column):
+        found = [] if options.keeps_times else list(dates_among(table, others, options))
+        schema = replace(schema, dating_column=date_column.only_one(table.path, found))
     cells = cells or (_first_cells(table) if others else {})
     numbering = (name.lower() for name, own in cells.items() if samples.counts_rows(own, table.stored.files))
     return replace(

@@ -5,13 +5,10 @@ from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.hours import QUARTER_S
-from elastic_cp.tensor.input.columns.derived import paired, spelled
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.labelling.labels import Labels, offsets_of
 from elastic_cp.tensor.scatter.row_format import Coding
@@ -86,16 +83,12 @@ class Coded:
     """The wanted rows of some cuts. No mode tells more of a time than its quarter of an hour."""
 
     def __init__(self, question: Question, window: Window, cuts: list[Cut]) -> None:
-        self.question, self._lists, before = question, window.lists, window.dropped
-        dark_before = window.seen.dark_rows
+        self.question, self._lists = question, window.lists
         self._kept = [(cut, window.rows(0, cut)) for cut in cuts]
         self._numbers: dict[int, Array] = {}
         self._pairs: dict[Mode, tuple[Array, Labels]] = {}
-        self.seen = replace(
-            window.seen, dark_rows=window.seen.dark_rows - dark_before, audit=window.auditor.take()
-        )
-        self._dropped = window.dropped - before
-        window.seen = replace(window.seen, counts=DayCounts())
+        unsent = window.take_unsent()
+        self.seen, self._dropped = unsent.seen, unsent.dropped
         self.values = (
             as_values(self._column(VALUE), cuts[0].value_type)
             if question.schema.value
@@ -134,13 +127,8 @@ class Coded:
 
     def _pair(self, mode: Mode) -> tuple[Array, Labels]:
         if mode not in self._pairs:
-            question = self.question
-            codes, labels = paired(
-                *(
-                    (self._codes(at), spelled(self._labels(at).to_arrow(), own, question.options))
-                    for at, own in zip(question.columns_of(mode), question.sources_of(mode), strict=True)
-                )
-            )
+            halves = ((self._codes(at), self._labels(at)) for at in self.question.columns_of(mode))
+            codes, labels = self.question.paired(mode, halves)
             self._pairs[mode] = codes, Labels.from_arrow(labels)
         return self._pairs[mode]
 

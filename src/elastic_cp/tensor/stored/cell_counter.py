@@ -82,7 +82,7 @@ class CellCounter:
         if len(cells):
             counts = counts.astype(np.min_scalar_type(256 * int(carries.max()) + 255))
             counts[cells] += (256 * carries).astype(counts.dtype)
-        return CellCounts(self._labels, counts.reshape(self._shape), self._window.unsent())
+        return CellCounts(self._labels, counts.reshape(self._shape), self._window.take_unsent())
 
     def _offsets_of(self, file: int) -> dict[int, Array]:
         """By the file's own codes, for the columns that make cells or leave rows out."""

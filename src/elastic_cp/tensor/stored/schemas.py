@@ -16,6 +16,7 @@ from elastic_cp.tensor.input.columns.derived import with_derived
 from elastic_cp.tensor.input.formats.table import Chunk, Table
 from elastic_cp.tensor.input.lookups import Lookup
 from elastic_cp.tensor.input.unknown.declared import Unknown
+from elastic_cp.tensor.labelling.riders import are_riders
 from elastic_cp.tensor.source import InputFile, InputOptions, Mode, Schema, latest_headers
 
 _ASKED = ("modes", "leave_out", "where", "lookup", "keeps_times", "reader_edition")
@@ -149,9 +150,12 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
     if (options.since or options.until) and not columns.dated_mode:
         raise InputError(f"{sample.path}: --since and --until need a column of dates or timestamps")
     modes, filters = (tuple(map(of_the_dataset, own)) for own in (found.modes, found.filters))
-    listed = (own for own in modes for name, _ in options.leave_out if own.name.lower() == name.lower())
-    for pair in (own.derived_from for own in (*filters, *listed) if len(own.derived_from) > 1):
-        raise InputError(f"{sample.path}: rows are not chosen by a pair; filter by {' and by '.join(pair)}")
+    for pair in (
+        own for own in filters if len(own.derived_from) > 1 and any(map(are_riders, own.derived_from))
+    ):
+        raise InputError(
+            f"--where {pair.source}: no erasure finds a rider within a pair, so give two filters"
+        )
     others = {*columns.unstored, *(mode.source.lower() for mode in columns.modes)}
     others -= {mode.source.lower() for mode in modes}
     schema = Schema(modes=modes, filters=filters, value=options.value, others=tuple(sorted(others)))

@@ -2,11 +2,12 @@
 
 import functools
 import operator
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import date
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
@@ -75,8 +76,16 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         """The columns by which rows may be left out."""
         options = self.options
         dated = self.dated if options.since or options.until or options.where else None
-        listed = (self.schema.mode_called(name) for name, _ in options.leave_out)
-        return {self.column_of(mode) for mode in (*self.schema.filters, *listed, dated) if mode}
+        return {self.column_of(mode) for mode in (*self._choosing, dated) if mode}
+
+    @functools.cached_property
+    def sifted_pairs(self) -> list[Mode]:
+        return [mode for mode in self._choosing if len(mode.derived_from) > 1]
+
+    @property
+    def _choosing(self) -> list[Mode]:
+        listed = (self.schema.mode_called(name) for name, _ in self.options.leave_out)
+        return [*self.schema.filters, *filter(None, listed)]
 
     @functools.cached_property
     def rivals(self) -> list[int]:
@@ -117,7 +126,11 @@ class Question(msgspec.Struct, frozen=True, dict=True):
             *self.rivals,
             *self.unfitted,
             *self.other_times,
-            *(column for mode in self.schema.modes for column in self.columns_of(mode)),
+            *(
+                column
+                for mode in (*self.schema.modes, *self.sifted_pairs)
+                for column in self.columns_of(mode)
+            ),
             *self.dark_clock,
             self.column_of(self.counted_riders) if self.counted_riders else None,
         }
@@ -150,7 +163,7 @@ class Question(msgspec.Struct, frozen=True, dict=True):
     def filtered(self) -> int:
         """The bits of those without which it fails a filter."""
         pairs = zip(self.schema.filters, self.options.where, strict=True)
-        return sum({self.bit_of(self.column_of(mode)) for mode, own in pairs if own.keeps})
+        return sum({self.bit_of(at) for mode, own in pairs if own.keeps for at in self.columns_of(mode)})
 
     @property
     def column_of_days(self) -> int | None:
@@ -178,6 +191,13 @@ class Question(msgspec.Struct, frozen=True, dict=True):
         """The stored columns that it is derived from."""
         return [own for name in mode.derived_from if (own := self.stored.mode_called(name))]
 
+    def paired(self, mode: Mode, halves: Iterable[tuple[Array, Labels]]) -> tuple[Array, pa.Array]:
+        """Takes each row's code and the labels by code for both of its columns, and gives its own."""
+        both = zip(halves, self.sources_of(mode), strict=True)
+        return derived.paired(
+            *((codes, derived.spelled(labels.to_arrow(), own, self.options)) for (codes, labels), own in both)
+        )
+
     def labels_of(self, mode: Mode, stored: Labels) -> Labels:
         """From those of its one column. They differ if it is looked up."""
         if not mode.derived_from:
@@ -191,7 +211,7 @@ class Window:
     """Gives the labels of some files common codes, and leaves out the rows that are not wanted."""
 
     def __init__(self, question: Question, files: Sequence[OpenFile]) -> None:
-        self.seen, self.kept, self.dropped = Seen(), 0, 0
+        self.seen, self.kept, self._dropped = Seen(), 0, 0
         self.lists: dict[int, Labels] = {}
         """By column. Quarters are on the job's calendar."""
         self.question, self._files = question, files
@@ -228,7 +248,7 @@ class Window:
         ]
 
         columns = ((mode, question.columns_of(mode)) for mode in question.schema.modes)
-        self.auditor = Auditor(
+        self._auditor = Auditor(
             {mode.name: (at, self.labels_of(mode)) for mode, (at, *second) in columns if at and not second},
             self.codes,
             self._sifting,
@@ -239,6 +259,7 @@ class Window:
             question.schema, question.options, question.column_of, question.labels_of, self.lists
         )
         self._darkness = darkness_of(question.schema, question.options) if question.options.unknown else None
+        self._sifts_rows = bool(self._darkness or None in question.sifted or question.sifted_pairs)
         self._dark_codes: dict[int, Array] = {}
         if (emptied := question.options.emptied) and (dated := question.stored.dated_mode):
             noons = np.array(list(map(day_of, emptied))) * DAY_S + DAY_S // 2
@@ -251,9 +272,11 @@ class Window:
             return Labels.from_arrow(time_labels(listed.values * QUARTER_S, mode.time_part))
         return self.question.labels_of(mode, listed)
 
-    def unsent(self) -> Unsent:
-        """Once all rows have been taken."""
-        return Unsent(self.dropped, 0, replace(self.seen, audit=self.auditor.take()))
+    def take_unsent(self) -> Unsent:
+        """Its counts are of the rows since the last call."""
+        unsent = Unsent(self._dropped, 0, replace(self.seen, audit=self._auditor.take()))
+        self._dropped, self.seen = 0, self.seen.without_counts()
+        return unsent
 
     def kept_labels(self, column: int) -> Labels:
         """Its labels by code, with one that is kept in the place of each that is left out."""
@@ -264,7 +287,7 @@ class Window:
 
     def may_leave_out(self, file: int) -> bool:
         """Whether the question could take away any share of its rows."""
-        return bool(self._sifting[file] or self._darkness or None in self.question.sifted)
+        return bool(self._sifting[file]) or self._sifts_rows
 
     def tile(self, file: int, cut: Cut, fields: Sequence[int | None]) -> Tile | None:
         """`fields` has the column of each field of the body, as `fields_for` gives them."""
@@ -285,18 +308,16 @@ class Window:
         return Tile(cut.labels.take(used), lengths[used], rows, ranges, records) if rows else None
 
     def rows(self, file: int, cut: Cut) -> Array:
-        """Those that are wanted. The caller counts their hours."""
+        """Those that are wanted."""
         nothing = np.zeros(RANGES_WORDS, np.int64), np.empty(PADDING_BYTES, np.uint8)
-        rows = np.flatnonzero(self._sift(file, cut, (), *nothing)[0])
-        self.seen = replace(self.seen, day_hours=())
-        return rows
+        return np.flatnonzero(self._sift(file, cut, (), *nothing)[0])
 
     def marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         """The rows that are kept unless a code leaves them out, or None for all; and how many are live."""
         is_kept, live = self._marks(file, cut)
         if (riders := self.question.counted_riders) and len(self.seen.riders) < LEAST_RIDERS:
             self._count_riders(file, cut, is_kept, self.question.column_of(riders))
-        self.auditor.add(file, cut, is_kept, live)
+        self._auditor.add(file, cut, is_kept, live)
         if self._lookups.is_needed:
             is_wanted, codes = (
                 np.ones(cut.size, np.bool_) if is_kept is None else is_kept.copy(),
@@ -313,9 +334,7 @@ class Window:
     def _marks(self, file: int, cut: Cut) -> tuple[Array | None, int]:
         question, has_void = self.question, cut.packed[VOID][2:] != (0, 0)
         self._count_users(file, cut)
-        if cut.is_live is None and not (
-            has_void or None in question.sifted or self._darkness or self._seconds[file]
-        ):
+        if cut.is_live is None and not (has_void or self._sifts_rows or self._seconds[file]):
             return None, cut.size
         is_kept = np.ones(cut.size, np.bool_) if cut.is_live is None else cut.is_live.copy()
         voids = cut.numbers(VOID)
@@ -325,6 +344,9 @@ class Window:
         if None in question.sifted:
             is_wanted = self._wanted(question.stored.modes[question.dataset.long_mode].name, cut.labels)
             is_kept &= np.repeat(is_wanted, cut.lengths) | (voids & question.bit_of(None) != 0)
+        for pair in question.sifted_pairs:
+            is_empty = voids & sum(map(question.bit_of, question.columns_of(pair))) != 0
+            is_kept &= self._wanted_pairs(pair, file, cut) | is_empty
         if has_void and len(
             lacking := np.flatnonzero(is_kept & (voids & (question.needed | question.filtered) != 0))
         ):
@@ -348,6 +370,18 @@ class Window:
                 else two_columns.dates_seen(question.schema, [own, *others])
             )
         return is_kept, live
+
+    def _wanted_pairs(self, pair: Mode, file: int, cut: Cut) -> Array:
+        def half(column: int | None) -> tuple[Array, Labels]:
+            if column is None:
+                return np.repeat(np.arange(len(cut.labels)), cut.lengths), cut.labels
+            return each(cut.numbers(column), cut.size), self._files[file].lists[column]
+
+        question = self.question
+        codes, labels = question.paired(pair, map(half, question.columns_of(pair)))
+        is_wanted, seen = selection.kept(pair, labels, question.schema, question.options)
+        self.seen |= seen
+        return is_wanted.take(codes)
 
     def _count_incomplete(self, file: int, cut: Cut, rows: Array) -> None:
         """Those of these rows that no filled cell leaves out."""
@@ -386,7 +420,7 @@ class Window:
 
     def count(self, live: int, kept: int) -> None:
         self.kept += kept
-        self.dropped += live - kept
+        self._dropped += live - kept
 
     def _sift(
         self, file: int, cut: Cut, fields: Sequence[int | None], ranges: Array, records: Array

@@ -108,10 +108,6 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
     schema = replace(schema, order=order.described(table, options))
     schema = replace(schema, filters=tuple(_filter_mode(table, own, options) for own in options.where))
     schema = replace(schema, flaw=table.stored.lake() or _utc_clock(table.stored, [*named, *key], options))
-    if (options.since or options.until) and not schema.dated_mode:
-        raise InputError(
-            f"{table.path}: --since and --until need a mode that is made from dates or timestamps"
-        )
     for name, _ in options.leave_out:
         if not schema.mode_called(name):
             names = ", ".join(mode.name for mode in schema.modes)

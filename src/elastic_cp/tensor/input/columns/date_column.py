@@ -76,6 +76,20 @@ def named_among(schema: Schema, others: Sequence[str], options: InputOptions) ->
     return [name] if name in others and is_needed and not options.keeps_times else []
 
 
+def only_one(path: str, columns: Sequence[Mode]) -> Mode:
+    """Of a file's columns of dates, for a period where no mode has dates."""
+    if not columns:
+        raise InputError(
+            f"{path}: --since and --until need a mode that is made from dates, or a column of them"
+        )
+    if len(columns) > 1:
+        said = " or ".join(f"--dated-by {own.source}" for own in columns)
+        raise InputError(
+            f"{path}: the period could go by several columns; say which tells a row's date: {said}"
+        )
+    return columns[0]
+
+
 def may_be_empty(schema: Schema, options: InputOptions) -> str | None:
     """The dating column, if it is no mode and chooses no rows."""
     return schema.dating_column.source if schema.dating_column and not _asker(options) else None
