@@ -45,6 +45,10 @@ The stored side is counted by `Auditor`, in a native loop of its own over the pa
 - When a dataset's days change to another column, the rows that have a date in only one of the two are still a remainder.
 - `libraries.call` cannot tell outputs from inputs. It raises if native code has changed a copy that it made of a strided array. A write to a read-only array would take a digest of every block in every call to find, so that is not checked.
 
+## With the fixes taken out
+
+With the two old lines put back into a copy of the source, the testers' cases no longer end as a result. analyst-1 fails in all three forms, with a value, a binary loss and six modes: "the checksum by station of a block should be 4,341,442.40, and not 2,077,926.20". limits-1a fails after three epochs with "the checksum by origin of the tensor should be 961.58, and not 958.56", and the question of limits-1b ends with status 1.
+
 ## What they found
 
 The first run of the tests with the checks on found [superseded rows that were reported as dropped](bugs/superseded-copies-were-reported-as-dropped.md). My first count of dropped rows was wrong too: an add without a key counts an incomplete row as unsent, and sends it all the same.

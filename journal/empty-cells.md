@@ -30,7 +30,7 @@ A fit that uses no time needs them, and every period must count them. They lie i
 |---|---|
 | All | Tried first. Three weekly adds each reported 11,639 rows, where the first had lost 1,804 and the third 8,928. |
 | Those that their batch reaches | Not built. A file that is sorted by time has them all in one batch. |
-| **Those that their add reaches** | Each week reports its own number. A fit of files still counts all of its input's, so this one figure can differ between the two. |
+| **Those that their add reaches** | Each week reports its own number. A fit of files still counts all of its input's, so they are [reported apart from the period's rows](bugs/a-dataset-and-its-files-answered-differently.md). |
 
 ## What failed
 

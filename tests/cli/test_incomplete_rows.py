@@ -45,9 +45,19 @@ def test_a_dataset_gives_what_its_files_give(cluster, feed, asked):
     assert of_dataset == of_files and verify(results[1], dataset, cluster=cluster).agrees
     if "where" not in asked:
         needed = {mode.partition(":")[0] for mode in asked["modes"]} | {*(options["key"] or ())}
-        rows = TAPS[~(TAPS.time < at(7))] if "since" in asked else TAPS
+        rows = TAPS[TAPS.time >= at(7)] if "since" in asked else TAPS
         complete = len(rows.dropna(subset=needed))
         assert (of_files[0], of_files[4]) == (complete, len(rows) - complete)
+
+
+def test_a_periods_incomplete_rows_do_not_depend_on_how_the_files_were_added(cluster, tmp_path):
+    dataset, options = cluster.dataset(tmp_path.name), {"modes": MODES, "drop_incomplete": True}
+    for number, rows in TAPS.drop(columns="tx").groupby(~IS_FIRST):
+        rows.to_parquet(tmp_path / f"{number}.parquet", index=False)
+        dataset.add(tmp_path / f"{number}.parquet", **options)
+    found = [fit(own, 1, cluster=cluster, **options, **period(7)).summary for own in (tmp_path, dataset)]
+    lacking = TAPS[TAPS.time >= at(7)].isna().any(axis=1).sum()
+    assert [own.incomplete_rows for own in found] == [lacking] * 2
 
 
 def test_an_add_counts_the_rows_that_lack_its_filters_cell_until_their_days_are_dropped(cluster, tmp_path):

@@ -15,6 +15,10 @@ IS_FIRST = TAPS.time < at(7)
 LOT, FLAW = np.random.default_rng(0).random((2, len(TAPS)))
 
 
+def dated_and_undated(result):
+    return result.summary.incomplete_rows, result.summary.incomplete.undated
+
+
 @pytest.mark.parametrize(("source", "column"), [("dataset", "station"), ("file", "time")])
 def test_a_filter_does_not_swell_the_share_of_incomplete_rows(cluster, tmp_path, source, column):
     taps = TAPS.assign(**{column: TAPS[column].where(FLAW > 0.02)})
@@ -28,7 +32,9 @@ def test_a_filter_does_not_swell_the_share_of_incomplete_rows(cluster, tmp_path,
     later = fit(data, cluster=cluster, warm_start=first, **period(7))
     lost = taps[column].isna() & (TAPS.fare == "student") & (IS_FIRST | (LOT < 0.6))
     due = [(lost & (own | (column == "time"))).sum() for own in (IS_FIRST, ~IS_FIRST)]
-    assert [each.summary.incomplete_rows for each in (first, later)] == due
+    assert [dated_and_undated(each) for each in (first, later)] == [
+        (0, own) if column == "time" else (own, 0) for own in due
+    ]
     assert "fewer taps" in what_changed(later) and "read differently" not in what_changed(later)
 
 
@@ -116,7 +122,7 @@ def test_incomplete_rows_are_counted_where_they_are_missing(cluster, tmp_path, c
     where = ["station=Stop 06"] * (case == "within a filter")
     result = fit(dataset, 1, cluster=cluster, modes=MODES, where=where, **period(7))
     missing = 0 if case == "sent again whole" else is_lost.sum()
-    assert result.summary.incomplete_rows == missing
+    assert dated_and_undated(result) == ((0, missing) if column == "time" else (missing, 0))
 
 
 @pytest.mark.parametrize("order", [1, -1])

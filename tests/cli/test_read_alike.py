@@ -114,8 +114,10 @@ def test_a_dataset_knows_them_by_date_and_as_many_as_before_hide_no_fall(cluster
         dataset.add(file, modes=MODES, drop_incomplete=True)
     first = fit(dataset, 3, cluster=cluster, modes=MODES, **period(0))
     fewer, flawed = (fit(dataset, cluster=cluster, warm_start=first, **period(day)) for day in (7, 14))
-    lost = [each.summary.incomplete_rows for each in (first, fewer, flawed)]
-    assert lost == [taps[column].isna().sum() for taps in weeks]
+    lost = [
+        (each.summary.incomplete_rows, each.summary.incomplete.undated) for each in (first, fewer, flawed)
+    ]
+    assert lost == [(taps.fare.isna().sum(), taps.time.isna().sum()) for taps in weeks]
     assert listed_changes(fewer) and not listed_changes(flawed)
     assert "--drop-incomplete" in what_changed(flawed)
 

@@ -123,7 +123,9 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         baseline=baseline,
         repeats=sum(tally.repeats for tally in tallies),
         dropped=unsent.dropped + sum(tally.void for tally in tallies),
-        incomplete=incomplete.dropped_rows(unsent.seen),
+        incomplete=incomplete.dropped_rows(
+            unsent.seen, has_period=bool(spec.options.since or spec.options.until)
+        ),
         incomplete_days=incomplete.of(unsent.seen),
         in_filters=filtered_users.of_many(unsent.seen.users | seen.users),
         superseded=unsent.superseded + sum(tally.superseded for tally in tallies),

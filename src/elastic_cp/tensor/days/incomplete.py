@@ -2,7 +2,7 @@
 
 Rules:
 - A row counts if it is the last of its key, and no cell that it has is left out by the period or a filter.
-- A row without a date counts in every period of its input, or in a dataset in those that its add reaches.
+- A row without a date may be of any period of its input, or in a dataset of those that its add reaches.
 - A row without its key is counted before the filters, since a dataset cannot store it.
 """
 
@@ -31,7 +31,8 @@ def of(seen: Seen) -> Incomplete:
     return Incomplete(dict(by_day), undated, tuple(sorted(seen.counts.uncounted)))
 
 
-def dropped_rows(seen: Seen) -> int | None:
-    """Those that `--drop-incomplete` took, if that is known."""
-    counts = seen.counts
-    return None if counts.uncounted else sum(n for mark, n in counts.incomplete.items() if is_dropped(mark))
+def dropped_rows(seen: Seen, *, has_period: bool = False) -> int | None:
+    """Those that `--drop-incomplete` took, if that is known. A row without a date is of no period."""
+    counts = seen.counts.incomplete
+    due = (mark for mark in counts if is_dropped(mark) and not (has_period and day_of_mark(mark) == UNDATED))
+    return None if seen.counts.uncounted else sum(map(counts.__getitem__, due))
