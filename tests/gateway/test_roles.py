@@ -4,7 +4,7 @@ import pytest
 
 from elastic_cp import Forbidden
 from elastic_cp.gateway import rules, server
-from elastic_cp.gateway.gate import Audit
+from elastic_cp.gateway.audit import Audit
 from tests.cli.running import MODES, TAP_MODES
 
 WHO = ("nobody", "viewer", "private-viewer", "analyst", "private-analyst", "operator")

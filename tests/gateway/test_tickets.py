@@ -301,7 +301,6 @@ def test_a_form_sent_again_starts_another_fit_only_with_other_entries(site):
         assert len(site.cluster.jobs()) == before + count
 
 
-@pytest.mark.xfail(reason="gateway-8e")
 def test_an_analyst_may_delete_a_deleted_job(site):
     job = site.of("analyst").submit("dataset:taps", 2, modes=TAP_MODES)
     job.delete()

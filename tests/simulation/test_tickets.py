@@ -5,18 +5,22 @@ from datetime import date
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
-from elastic_cp.errors import InputError
+from elastic_cp.errors import Forbidden, InputError
 from elastic_cp.protocol.access import tokens
 from elastic_cp.protocol.access.backups import keep_files
 from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.core.registry import REMEMBERED_WRITES
 from elastic_cp.protocol.core.tickets import STUBS_A_PAGE, Page, Stub, Ticket
+from elastic_cp.protocol.core.tokens import RESTORED
 from elastic_cp.protocol.jobs.edits import RenewUpload
 from tests.simulation import users
 from tests.simulation.scenarios import finished
 from tests.simulation.stored_datasets import NAME
 from tests.simulation.test_datasets import play
+from tests.simulation.test_going_back import Backup, consent, outage
+from tests.simulation.world import World
 
 
 async def held_back(world, call):
@@ -95,3 +99,32 @@ def test_a_page_is_bounded_and_a_ticket_is_void_before_its_stub_is_dropped():
     for own, ticket in ((page, first), (Page(), others[0])):  # The second is of a ledger that has gone back.
         with pytest.raises(InputError, match="out of date"):
             own.stub(ticket)
+
+
+@pytest.mark.parametrize("consents_after_s", [0, 30])
+def test_tokens_of_a_ledger_that_went_back_wait_for_the_operator(consents_after_s):
+    """The consent comes before or after the loss is noticed. A ticket from before is void for good."""
+
+    async def eras(world):
+        return [own.era for own in await world.control.registry.tokens()]
+
+    async def story(world):
+        await users.assembled(world)
+        await tokens.add(control := world.control, "ann", "operator", False, ())
+        backup, (ann,) = Backup(world), await control.registry.tokens()
+        await tokens.revoke(control, "ann")
+        await asyncio.sleep(20)
+        await outage(world, 2)
+        backup.restore_ledger()
+        await asyncio.sleep(consents_after_s)
+        assert not consents_after_s or await eras(world) == [RESTORED]
+        await consent(world)
+        await asyncio.sleep(30)
+        assert await eras(world) == [RESTORED]
+        await tokens.confirm(control)
+        await asyncio.sleep(30)
+        assert RESTORED not in await eras(world)
+        with pytest.raises(Forbidden):
+            await control.registry.change_tokens(list, replace(await control.once(), holder=ann.standing))
+
+    World(0).run(story)

@@ -64,7 +64,14 @@ CLUSTER = Group(
 )
 TOKEN = Group(
     "Say who may use the cluster through a gateway.",
-    {"Commands": {"add": "gateway.add_token", "list": "gateway.list_tokens", "revoke": "gateway.revoke"}},
+    {
+        "Commands": {
+            "add": "gateway.add_token",
+            "list": "gateway.list_tokens",
+            "revoke": "gateway.revoke",
+            "confirm": "gateway.confirm",
+        }
+    },
 )
 ALL = Group(
     "Generalized CP decompositions of huge sparse tensors, by elastic averaging on a cluster.",

@@ -7,8 +7,9 @@ from typing import Annotated, Literal
 import elastic_cp
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.arguments import Argument, Option
-from elastic_cp.cli.output import answer, answer_json, answer_table
+from elastic_cp.cli.output import answer, answer_json, answer_table, say
 from elastic_cp.client.wording import moment
+from elastic_cp.protocol.core.tokens import AWAITING_CONFIRMATION, RESTORED
 
 _Name = Annotated[str, Argument(metavar="NAME", help="Whose token it is. Their jobs have this submitter.")]
 _Listen = Annotated[str, Option(help="The address to listen on. Off loopback it uses TLS.")]
@@ -71,6 +72,8 @@ def list_tokens(cluster: p.ClusterPath, as_json: p.Json = False) -> None:
     """List the tokens, oldest first."""
     with elastic_cp.Cluster(cluster) as connected:
         tokens = connected.tokens()
+    if any(own.era == RESTORED for own in tokens):
+        say(f"note: {AWAITING_CONFIRMATION}")
     if as_json:
         return answer_json(tokens)
     answer_table(
@@ -93,3 +96,10 @@ def revoke(name: _Name, cluster: p.ClusterPath) -> None:
     with elastic_cp.Cluster(cluster) as connected:
         connected.revoke_token(name)
     answer(f"token {name}: revoked")
+
+
+def confirm(cluster: p.ClusterPath) -> None:
+    """After a restore, say that you have revoked again what was revoked since the backup."""
+    with elastic_cp.Cluster(cluster) as connected:
+        connected.confirm_tokens()
+    answer("tokens: confirmed")

@@ -82,9 +82,7 @@ class ActingCluster(Cluster):
 
     _control: _ActingControl
 
-    def __init__(
-        self, shared: Cluster, token: Token, ticket: object, uploads: str, counts: Headcounts
-    ) -> None:
+    def __init__(self, shared: Cluster, token: Token, uploads: str, counts: Headcounts) -> None:
         vars(self).update(vars(shared), _filter_labels=shared._filter_labels)
         self._control, self._token = _ActingControl(shared._control, token, uploads, counts), token
 

@@ -9,7 +9,6 @@ import secrets
 import shutil
 import time
 import traceback
-import warnings
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
@@ -19,18 +18,17 @@ from typing import Any, TypeVar, cast
 from aiohttp import web
 from msgspec.structs import replace
 
-from elastic_cp import submissions
+from elastic_cp.client import notes
 from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.remote import wire
 from elastic_cp.client.remote.wire import Call, Event, Failure
 from elastic_cp.errors import Busy, ElasticError, Forbidden, InputError
 from elastic_cp.gateway import rules, tickets
-from elastic_cp.gateway.gate import MOST_CALLS, Audit, Gate, SignedOut, Throttled, Unavailable
+from elastic_cp.gateway.audit import Audit, Unavailable, note_call
+from elastic_cp.gateway.gate import MOST_CALLS, Gate, SignedOut, Throttled
 from elastic_cp.gateway.headcounts import Headcounts
-from elastic_cp.gateway.privacy import words_in
 from elastic_cp.gateway.session import Session
 from elastic_cp.protocol.core.dataset_states import DatasetState
-from elastic_cp.protocol.core.datasets import PREFIX
 from elastic_cp.protocol.core.tokens import Token
 
 T = TypeVar("T")
@@ -40,8 +38,6 @@ LONGEST_CALL_BYTES = 8 << 20
 MOST_FILES, MOST_UPLOADED_BYTES = 20_000, 16 << 30
 CLIENT_SILENCE_S = 60.0
 _MOST_WAITING_EVENTS = 100
-_NAMED_IN_THE_AUDIT = ("id", "more", "age", "name", "role", "private_labels", "before", "week", "dry_run")
-"""Of a change. Other values may be labels."""
 
 _listener: ContextVar[Callable[[Event], None] | None] = ContextVar("listener", default=None)
 _log = logging.getLogger(__name__)
@@ -59,18 +55,6 @@ def tell_stall(reason: str) -> None:
     """The `on_stall` of a gateway's cluster. It tells the client whose call waits."""
     if listener := _listener.get():
         listener(Event(stall=reason))
-
-
-def pass_on_warnings() -> None:
-    """`catch_warnings` cannot tell one thread's from another's."""
-
-    def show(message: Warning | str, category: type[Warning], *_: object, **__: object) -> None:
-        if (listener := _listener.get()) and issubclass(category, UserWarning):
-            listener(Event(warning=(category.__name__, str(message))))
-
-    warnings.showwarning = show
-    warnings.simplefilter("always", UserWarning)
-    warnings.simplefilter("ignore", RuntimeWarning)
 
 
 def status_of(error: ElasticError) -> int:
@@ -108,6 +92,7 @@ class Calls:
                 with self.gate.place(token), self.folder() as folder:
                     await self._answer(request, secret, token, name, folder, send)
             except ElasticError as error:
+                await self._audit.note_answer(status_of(error))
                 if not response.prepared:
                     response.set_status(status_of(error))
                     if isinstance(error, Busy):
@@ -129,17 +114,19 @@ class Calls:
         folder: Path,
         send: Callable[[bytes], Awaitable[None]],
     ) -> None:
-        call = await (body := _Body(request)).call()
+        note_call(name, call := await (body := _Body(request)).call())
         work: Callable[[Session], tickets.Answer] = Session.run
         if name.partition(".")[0] == wire.HELLO:
             hello = functools.partial(self.hello, token, name.partition(".")[2], call)
             name, call, work = wire.HELLO, Call(), lambda _: (wire.Reply("value", hello()), [])
-        await self._admit(request, token, name, call)
+        rules.admitted_arguments(token, rules.admit(token, name), call.arguments)  # Before any file is taken.
+        if call.files and not token.has_role("analyst"):
+            raise Forbidden("a viewer's token cannot send files")
         with self._room_for(call):
             for file in call.files:
                 await self._receive(body, secret, file, folder)
         events, uploads = asyncio.Queue[Event | None](), os.fsencode(folder / wire.UPLOADS)
-        with self.begun(request, token, name, call, folder, work, events) as running:
+        with self.begun(token, name, call, folder, work, events) as running:
             running.add_done_callback(lambda _: events.put_nowait(None))
             event: Event | None = Event()
             while event:
@@ -167,17 +154,6 @@ class Calls:
         if name in wire.TICKETED and token.has_role(rules.RULES[name].role):
             ticket = self._cluster._run(tickets.issue(self._cluster._control, token, name, call))
         return wire.Hello(token.name, token.role, token.sees_labels, ticket)
-
-    async def _admit(self, request: web.Request, token: Token, name: str, call: Call) -> None:
-        """Before any file is taken."""
-        try:
-            rules.admitted_arguments(token, rules.admit(token, name), call.arguments)
-            if call.files and not token.has_role("analyst"):
-                raise Forbidden("a viewer's token cannot send files")
-        except Forbidden:
-            entry = _entry(request, token, name, call) | {"outcome": "Forbidden"}
-            await asyncio.wrap_future(self._threads.submit(self._audit.record, entry))
-            raise
 
     @contextlib.contextmanager
     def folder(self) -> Iterator[Path]:
@@ -232,7 +208,6 @@ class Calls:
     @contextlib.contextmanager
     def begun(
         self,
-        request: web.Request,
         token: Token,
         name: str,
         call: Call,
@@ -265,8 +240,9 @@ class Calls:
 
         def run() -> T:
             _listener.set(pass_on)
+            notes.listener.set(lambda text, kind: pass_on(Event(warning=(kind.__name__, text))))
             try:
-                with self._audited(_entry(request, token, name, call), rules.admit(token, name).is_audited):
+                with self._audit.around(is_audited=rules.admit(token, name).is_audited):
                     if name not in wire.TICKETED:
                         return work(session)
                     cluster = tickets.with_ticket(self._cluster, token, name, call)
@@ -284,30 +260,18 @@ class Calls:
                     raise InputError(f"an argument of {name} is missing, or of the wrong type") from None
                 raise ElasticError(f"the gateway failed with {type(error).__name__}; see its log") from None
 
-        self._work_in[folder] = self._threads.submit(copy_context().run, run)
-        running = asyncio.wrap_future(self._work_in[folder])
+        if rules.RULES[name].is_audited:  # A page's other calls are only its means.
+            note_call(name, call)
+        self._work_in[folder] = thread = self._threads.submit(copy_context().run, run)
+        running = asyncio.wrap_future(thread)
         try:
             yield running
         finally:
             is_wanted = False
             running.cancel()
-
-    @contextlib.contextmanager
-    def _audited(self, entry: dict[str, object], is_audited: bool) -> Iterator[None]:
-        """Nothing is done unless its first line is durable."""
-        if is_audited:
-            self._audit.record(entry | {"outcome": "begun"})
-        outcome = "done"
-        with submissions.collected() as jobs:
-            try:
-                yield
-            except BaseException as error:
-                outcome = type(error).__name__.lstrip("_")
-                raise
-            finally:
-                if is_audited or outcome == "Forbidden":
-                    with contextlib.suppress(Unavailable):
-                        self._audit.record(entry | {"outcome": outcome, "jobs": jobs})
+            if not thread.done():  # It ends only at its next event, and counts until then.
+                leave = self.gate.occupy(token)
+                thread.add_done_callback(lambda _: loop.call_soon_threadsafe(leave))
 
 
 class _Body:
@@ -334,22 +298,3 @@ class _Body:
             return wire.parsed(bytes(line) or b"{}", Call)
         except ValueError as error:
             raise InputError(f"the call is malformed: {error}") from None
-
-
-def _entry(request: web.Request, token: Token, name: str, call: Call) -> dict[str, object]:
-    """For the audit record. It has the names of all arguments, and only values that are never labels."""
-    given, is_a_fit = call.arguments, "data" in call.arguments
-    values = {own: str(given[own])[:1000] for own in _NAMED_IN_THE_AUDIT if own in given and not is_a_fit}
-    texts = (word[:200] for word in sorted(_texts(given)) if word.startswith(PREFIX))
-    return {
-        "token": token.name,
-        "from": request.remote,
-        "call": name[:100],
-        "of": call.of[:200] or str(given.get("dataset", ""))[:200] or next(texts, None),
-        "arguments": {own[:100]: values.get(own) for own in list(given)[:100] if given[own]},
-        "private_labels": token.sees_labels,
-    }
-
-
-def _texts(given: dict[str, Any]) -> set[str]:
-    return words_in([given[own] for own in given if wire.KINDS.get(own) == "input"])

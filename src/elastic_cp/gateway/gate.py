@@ -1,17 +1,16 @@
-"""Who is calling, and whether they may now: the tokens, their rates, and the audit record."""
+"""Who is calling, and whether they may now: the tokens and their rates."""
 
 import asyncio
 import contextlib
 import math
-import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
 from elastic_cp.client.remote import wire
-from elastic_cp.errors import Busy, ElasticError, Forbidden
-from elastic_cp.protocol.core.tokens import Token, digest_of
+from elastic_cp.errors import ElasticError, Forbidden
+from elastic_cp.gateway.audit import Unavailable, note_token
+from elastic_cp.protocol.core.tokens import AWAITING_CONFIRMATION, RESTORED, Token, digest_of
 
 REREAD_S = 1.0
 TRUSTED_S = 3.5
@@ -23,10 +22,6 @@ MOST_CALLS, MOST_CALLS_A_TOKEN = 1_024, 256
 
 class SignedOut(Forbidden):
     pass
-
-
-class Unavailable(Busy):
-    """This gateway cannot serve now, though another may."""
 
 
 class Throttled(Unavailable):
@@ -57,6 +52,9 @@ class Gate:
         except TimeoutError:
             raise Unavailable("the gateway gets no answer from the ledger", REREAD_S) from None
         if token := self._tokens.get(digest):
+            note_token(token)
+            if token.era == RESTORED:
+                raise SignedOut(AWAITING_CONFIRMATION)
             return token
         raise SignedOut("that token is not known, or was revoked; an operator can add a new one")
 
@@ -86,29 +84,17 @@ class Gate:
         if self._under_way.total() >= MOST_CALLS:
             raise Unavailable(f"the gateway has {MOST_CALLS:,} calls under way", 1.0)
         self._credit[token.digest] = left - 1, now_s
-        self._under_way[token.digest] += 1
+        leave = self.occupy(token)
         try:
             yield
         finally:
+            leave()
+
+    def occupy(self, token: Token) -> Callable[[], None]:
+        """Takes one of its places, also past the bound. Returns what frees that."""
+
+        def leave() -> None:
             self._under_way -= Counter([token.digest])
 
-
-class Audit:
-    """Lines of JSON. The file is opened for each, so it can be rotated, or shared on one host."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = path
-
-    def record(self, entry: dict[str, object] | None = None) -> None:
-        """It blocks until the line is durable. Without an entry it only tries the file."""
-        stamp = {"time": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())}
-        try:
-            self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with open(self.path, "ab", 0, opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-                line = wire.line_of(stamp | entry) if entry else b""
-                if file.write(line) < len(line):
-                    raise OSError(0, "the disk is full")
-                if self.path.is_file():
-                    os.fsync(file.fileno())
-        except OSError as error:
-            raise Unavailable(f"the gateway cannot write its audit record: {error.strerror}", 5.0) from None
+        self._under_way[token.digest] += 1
+        return leave

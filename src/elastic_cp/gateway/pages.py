@@ -126,24 +126,22 @@ class Pages:
     async def _metrics(self, _: web.Request, token: Token) -> web.Response:
         return metrics_page(await self._snapshot(token))
 
-    async def _run(
-        self, request: web.Request, token: Token, name: str, call: Call, work: Callable[[Session], T]
-    ) -> T:
+    async def _run(self, token: Token, name: str, call: Call, work: Callable[[Session], T]) -> T:
         with (
             self._calls.folder() as folder,
-            self._calls.begun(request, token, name, call, folder, work) as running,
+            self._calls.begun(token, name, call, folder, work) as running,
         ):
             return await running
 
-    async def _value(self, request: web.Request, token: Token, name: str, call: Call) -> Any:
-        return (await self._run(request, token, name, call, Session.run))[0].value
+    async def _value(self, token: Token, name: str, call: Call) -> Any:
+        return (await self._run(token, name, call, Session.run))[0].value
 
     async def _report(self, request: web.Request, token: Token) -> web.Response:
         def report(session: Session) -> str:
             return report_page(result := session.stripped(job), result.hidden_modes())
 
         job = request.match_info["job"]
-        return _page(await self._run(request, token, "job.export", Call(job), report))
+        return _page(await self._run(token, "job.export", Call(job), report))
 
     async def _changes(self, request: web.Request, token: Token) -> web.Response:
         def compare(session: Session) -> dict[str, Any]:
@@ -165,7 +163,7 @@ class Pages:
             return shown | dates | {"rows": table.to_pylist()}
 
         job = request.match_info["job"]
-        found = await self._run(request, token, "job.export", Call(job), compare)
+        found = await self._run(token, "job.export", Call(job), compare)
         return _plain(f"What changed in job {job}", token, most_rows=_MOST_ROWS, **found)
 
     async def _fit_form(
@@ -176,18 +174,18 @@ class Pages:
         error: ElasticError | None = None,
     ) -> web.Response:
         rules.admit(token, "cluster.submit")
-        names = [each.name for each in await self._value(request, token, "cluster.datasets", Call())]
-        datasets = [await self._value(request, token, "dataset.show", Call(name)) for name in names]
+        names = [each.name for each in await self._value(token, "cluster.datasets", Call())]
+        datasets = [await self._value(token, "dataset.show", Call(name)) for name in names]
         form = form or (_suggested(datasets[0]) if datasets else {})
         hello = await self._run(
-            request, token, HELLO, Call(), lambda _: self._calls.hello(token, "cluster.submit", Call())
+            token, HELLO, Call(), lambda _: self._calls.hello(token, "cluster.submit", Call())
         )
         return _plain("Start a fit", token, error, datasets=datasets, form=form, ticket=hello.ticket)
 
     async def _fit(self, request: web.Request, token: Token) -> web.Response:
         form = {name: str(value).strip() for name, value in (await request.post()).items()}
         try:
-            await self._value(request, token, "cluster.submit", _submission(form))
+            await self._value(token, "cluster.submit", _submission(form))
         except ElasticError as error:
             return await self._fit_form(request, token, form, error)
         return _to_status()

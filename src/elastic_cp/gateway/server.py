@@ -6,6 +6,7 @@ import ipaddress
 import os
 import socket
 import ssl
+import warnings
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -20,7 +21,7 @@ from elastic_cp.client.scratch import working_folder
 from elastic_cp.cluster.config import ClusterConfig
 from elastic_cp.errors import InputError
 from elastic_cp.gateway import calls, pages
-from elastic_cp.gateway.gate import Audit, Unavailable
+from elastic_cp.gateway.audit import Audit, Unavailable
 from elastic_cp.resources import work_folder
 
 _HEADERS = {
@@ -63,7 +64,7 @@ def gateway(cluster: Cluster, audit: Audit, scratch: Path) -> web.Application:
     routes = [web.post(wire.ROOT + "{name}", own.answer), *pages.Pages(own, Snapshots(cluster)).routes()]
     # Under `no-referrer` a browser would not say which site a form is from.
     app = _application(routes, _HEADERS | {"Referrer-Policy": "same-origin"})
-    app.middlewares.append(_only_from_this_site)
+    app.middlewares.extend([audit.middleware, _only_from_this_site])
     return app
 
 
@@ -102,7 +103,7 @@ def serve(cluster: Path, place: Place, audit: Path | None, announce: Callable[[s
         record.record()
     except Unavailable as error:
         raise InputError(f"{record.path}: {error}; name another file with --audit") from None
-    calls.pass_on_warnings()
+    warnings.simplefilter("ignore")  # Those of libraries may quote the input.
     with Cluster(cluster, on_stall=calls.tell_stall) as connected, working_folder(work_folder()) as scratch:
         lines = "gateway: {}", f"audit:   {record.path}"
         _run(gateway(connected, record, scratch), connected.config, place, lines, announce)

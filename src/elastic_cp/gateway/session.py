@@ -78,7 +78,7 @@ class Session:
     ) -> None:
         self._token, self._name, self._call, self._folder, self._tell = token, name, call, folder, tell
         self._uploads = str(folder / wire.UPLOADS)
-        self._cluster = ActingCluster(cluster, token, call.ticket, self._uploads, counts)
+        self._cluster = ActingCluster(cluster, token, self._uploads, counts)
         self._is_of_own_files = rules.reads_only_own_files(call.arguments)
         self._is_open = token.sees_labels or self._is_of_own_files
         """Whether its messages may quote the input."""

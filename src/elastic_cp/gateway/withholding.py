@@ -7,7 +7,6 @@ Rules:
 
 import math
 import re
-import warnings
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
@@ -18,6 +17,7 @@ from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
 from elastic_cp.client.api.datasets import DatasetFacts
 from elastic_cp.client.api.score_job import Score
 from elastic_cp.client.groups import groupings
+from elastic_cp.client.notes import warn
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import time_of
 from elastic_cp.client.results.summary import Event, without_paths
@@ -88,7 +88,7 @@ def shown_answer(answer: Any, copy: ResultFolder, by: Sequence[str], lookup: Any
             rows = [own for own in rows if own["component"]] + [{"riders": rest}] * bool(rest)
             return pa.Table.from_pylist(rows, answer.schema)
         case pa.Table() if by == ["component"] and omitted:
-            warnings.warn("the table leaves out the components that a handful of riders make", stacklevel=1)
+            warn("the table leaves out the components that a handful of riders make", stacklevel=1)
             return pa.Table.from_pylist(_renumbered(answer, "label", omitted), answer.schema)
         case list():
             return _shown_anomalies(answer, copy, by, lookup)
@@ -119,5 +119,5 @@ def _shown_anomalies(
         known[name] = {None, *own.of(copy.labels(own.mode), False)}
     shown = [own for own in found if all(own.labels[name] in labels for name, labels in known.items())]
     if len(shown) < len(found):
-        warnings.warn("the anomalies of labels that the result lacks are withheld", CellsLeftOut, 1)
+        warn("the anomalies of labels that the result lacks are withheld", CellsLeftOut, 1)
     return [own for own in shown if max(own.observed, own.expected) >= HANDFUL]

@@ -2,7 +2,6 @@
 
 import dataclasses
 import functools
-import warnings
 from collections.abc import Collection, Sequence
 from typing import Any
 
@@ -21,6 +20,7 @@ from elastic_cp.client.anomalies.units import common_unit, label_worths, require
 from elastic_cp.client.changes.verdict import CLOSED
 from elastic_cp.client.changes.weeks import Weeks
 from elastic_cp.client.groups import Grouping
+from elastic_cp.client.notes import warn
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.modes import has_the_dates, numbering_of
@@ -73,7 +73,7 @@ def findings(
     if left_out:
         dark = ", ".join(gaps(results[0], left_out, ()))
         note = f"an earlier period observed too little of {dark}, so that is left out of all periods"
-        warnings.warn(note, CellsLeftOut, 3)
+        warn(note, CellsLeftOut, 3)
         results = [ModelWithout(each, left_out, results[0]) for each in results]
     clock, labels = wider.clock, (each.to_arrow() for each in margin.labels)
     axes = [Axis.of(results[0], mode, seen) for mode, seen in zip(wider.modes, labels, strict=False)]
@@ -213,12 +213,12 @@ def _name_the_unknown(cells: Array, due: Array, is_compared: Array, result: Resu
     note = f"{part:.1%} of {whole} lies where the earlier period observed too little ({names})"
     if not cells[is_compared].any():
         raise InputError(f"{note}; compare it with another period")
-    warnings.warn(f"{note}, and is not judged; add an ordinary week with --baseline", CellsLeftOut, 4)
+    warn(f"{note}, and is not judged; add an ordinary week with --baseline", CellsLeftOut, 4)
 
 
 def _name_the_doubts(judged: Judged) -> None:
     if judged.doubtful:
-        warnings.warn(
+        warn(
             f"{judged.doubtful:,} of the cells differ from the model while their labels' totals "
             "hardly do, as with its own errors; they can be judged only where the result's input can be "
             "read, so give it with --earlier",
@@ -226,7 +226,7 @@ def _name_the_doubts(judged: Judged) -> None:
             4,
         )
     if judged.common:
-        warnings.warn(
+        warn(
             f"{judged.common:,} of the cells have hours that fell silent, but hours as busy have come alive "
             "at other labels, so they cannot be told from an ordinary week's",
             CellsLeftOut,
@@ -234,7 +234,7 @@ def _name_the_doubts(judged: Judged) -> None:
         )
     if judged.after_holidays:
         days = ", ".join(DAY_NAMES[day] for day in judged.after_holidays)
-        warnings.warn(
+        warn(
             f"the earlier period had far less on {days}, so a fall then cannot be judged, "
             "and an outage may be missed; add an ordinary week with --baseline",
             CellsLeftOut,
@@ -282,7 +282,7 @@ def _whole_days(now: Period, earlier: Sequence[Period]) -> tuple[Array, Array]:
         )
     if note:
         advice = f", so {NAME_THE_PERIOD}" * any(each.partial for each in (now.timeline, *timelines))
-        warnings.warn(f"{note}; only whole days are judged{advice}", DaysLeftOut, 4)
+        warn(f"{note}; only whole days are judged{advice}", DaysLeftOut, 4)
     if is_folded:
         has_all = are_whole[:, is_judged].all(axis=1, keepdims=True)
         return np.ones(1, bool), has_all if has_all.any() else ~has_all

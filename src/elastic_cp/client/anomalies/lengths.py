@@ -1,10 +1,9 @@
 """Scales an earlier period to the input's length, where no mode tells the days but both have dates."""
 
-import warnings
-
 import numpy as np
 
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut
+from elastic_cp.client.notes import warn
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import stand_for_months
 from elastic_cp.tensor.days import calendar
@@ -25,10 +24,10 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
     if least < most:
         subject = "the input" if period.partial_days else "the earlier period"
         note = f"an end of {subject} may not be a whole day, so its length is not certain; {NAME_THE_PERIOD}"
-        warnings.warn(note, DaysLeftOut, 4)
+        warn(note, DaysLeftOut, 4)
     elif not (stand_for_months(summary.dates) or np.allclose(now, most * before)):
         note = "the periods have other shares of the weekdays, which no mode tells apart; compare whole weeks"
-        warnings.warn(note, DaysLeftOut, 4)
+        warn(note, DaysLeftOut, 4)
     return float(np.clip(margin.sums.sum() / result.weights.sum(), least, most))
 
 

@@ -10,7 +10,6 @@ Rules:
 """
 
 import itertools
-import warnings
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -18,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.client.input_names import DATASET
+from elastic_cp.client.notes import warn
 from elastic_cp.client.results import readings
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.readings import choices_of, only_of
@@ -95,7 +95,7 @@ def is_read_alike(
             )
             if result is first:
                 raise InputError(f"{doubt}; use the whole result, or {_CONSENT}")
-            warnings.warn(f"{doubt}, so it is left out; use the whole result, or {_CONSENT}", stacklevel=3)
+            warn(f"{doubt}, so it is left out; use the whole result, or {_CONSENT}", stacklevel=3)
             return False
     for own in only_of(fitted, chosen):
         if own.filter.listed is None and own.option == readings.LEAVE_OUT:
@@ -133,7 +133,7 @@ def is_read_alike(
             )
     if untried:
         note = f"{where} was read differently from {first.location}, by {', '.join(untried)}"
-        warnings.warn(note, stacklevel=3)
+        warn(note, stacklevel=3)
     return True
 
 

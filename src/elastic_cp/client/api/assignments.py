@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import warnings
 from collections.abc import Sequence
 from datetime import date
 from pathlib import Path
@@ -19,6 +18,7 @@ from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.notes import warn
 from elastic_cp.client.options import Location, Where
 from elastic_cp.client.results.assignment import require_counts, sizes_of, write_assignment, writers_for
 from elastic_cp.client.results.staging_folder import staged
@@ -123,5 +123,5 @@ def assign(
             )
         at_last.callback(temporary_jobs.delete, cluster, fitted.summary.job)
         for note in fitted.summary.notes_on_dark_rows:
-            warnings.warn(note, stacklevel=2)
+            warn(note, stacklevel=2)
         return answer(fitted)

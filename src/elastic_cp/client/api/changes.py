@@ -1,7 +1,6 @@
 """`changes`: a table of the newest week's observed counts against those of the weeks before."""
 
 import contextlib
-import warnings
 from datetime import date, timedelta
 from typing import Any, Unpack
 
@@ -19,6 +18,7 @@ from elastic_cp.client.changes.comparison import Comparison, compare
 from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.groups import Grouping, groupings
 from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.notes import warn
 from elastic_cp.client.options import Location, Options, checked, settled
 from elastic_cp.client.results.counts import Counted, counted, ends_of, observed_by
 from elastic_cp.client.results.hidden import hidden_modes, notes_on_withheld, were_shown, why_hidden
@@ -112,7 +112,7 @@ def changes(
     )
     if found.needs_cards:
         note = "cannot tell smaller changes from what one very busy card can make"
-        warnings.warn(f"{note}; add {result.summary.unfitted_cards} to --modes", stacklevel=2)
+        warn(f"{note}; add {result.summary.unfitted_cards} to --modes", stacklevel=2)
     if path:
         write_table_file(path, [table], LISTED)
     return table
@@ -135,7 +135,7 @@ def _by_groups(result: Result, found: Counted, grouping: Grouping) -> Comparison
     is_shown = were_shown(result, mode, labels)
     groups = grouping.of(labels, is_shown)
     for note in () if is_shown.all() else notes_on_withheld(result, set(result.modes) - {mode}):
-        warnings.warn(f"the table leaves out {note}", stacklevel=3)
+        warn(f"the table leaves out {note}", stacklevel=3)
     return found.grouped(mode, np.where(is_shown, groups, "").tolist())
 
 
@@ -190,10 +190,10 @@ def _table(result: Result, by: str, found: Comparison) -> pa.Table:
     is_shown = were_shown(result, by, labels) if by in result.modes else np.ones(len(labels), bool)
     if not is_shown.all():
         for note in notes_on_withheld(result, set(result.modes) - {by}):
-            warnings.warn(f"the table leaves out {note}", stacklevel=3)
+            warn(f"the table leaves out {note}", stacklevel=3)
     if unknown := np.count_nonzero(is_shown & ~found.is_compared):
         note = f"cannot tell for {unknown:,} of the labels, which have no weekday that both sides observed"
-        warnings.warn(f"{note}; compare a week in which they have no outage", stacklevel=3)
+        warn(f"{note}; compare a week in which they have no outage", stacklevel=3)
     names = "before", "after", "change", "low", "high"
     figures = {name: np.where(found.is_compared, getattr(found, name), np.nan) for name in names}
     figures["low"][found.before == 0] = np.nan

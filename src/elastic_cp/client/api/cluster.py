@@ -359,6 +359,10 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         """Every gateway refuses it within 5 s. Its jobs stay."""
         self._run(tokens.revoke(self._control, name))
 
+    def confirm_tokens(self) -> None:
+        """After a restore, says that you have repeated any later revocations. Until then none is served."""
+        self._run(tokens.confirm(self._control))
+
     def query(
         self,
         paths: list[str],

@@ -1,7 +1,6 @@
 """`expected`: what a result expects in each cell of a few modes, as if every cell had been observed."""
 
 import math
-import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import date
 from pathlib import Path
@@ -16,6 +15,7 @@ from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.margins import later_reading, margin_of
 from elastic_cp.client.groups import Grouping, groupings, modes_behind
 from elastic_cp.client.indices import counted_as
+from elastic_cp.client.notes import warn
 from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
@@ -102,9 +102,7 @@ def expected(
     )
     if lacking := gaps(result, doubts, weekdays):
         note = f"{result.location} observed too little of {', '.join(lacking)} to tell what is expected there"
-        warnings.warn(
-            f"{note}; a sum over that is too low, and what is wholly unknown is left empty", stacklevel=2
-        )
+        warn(f"{note}; a sum over that is too low, and what is wholly unknown is left empty", stacklevel=2)
     scale, scales = _for_one_week(result, names) if per_week else (1.0, {})
     for mode, parts in without_strays(result, [mode_of_days(result), *result.modes] * per_week).items():
         scales = {**scales, mode: parts * scales.get(mode, 1.0)}
@@ -262,7 +260,7 @@ def _on_own_labels(result: ResultFolder, axes: list[_Axis], margin: Margin) -> A
     if lacking := [mode for mode, each in zip(modes, rows, strict=True) if ABSENT in each]:
         left = margin.sums.sum() - known.sum()
         note = f"{OBSERVED} leaves out {left:,.0f} at labels of {', '.join(lacking)} that the result lacks"
-        warnings.warn(note, stacklevel=3)
+        warn(note, stacklevel=3)
     return sums
 
 

@@ -11,7 +11,6 @@ import sys
 import tempfile
 import time
 import typing
-import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, ParamSpec, Self, TypeVar, cast
@@ -24,6 +23,7 @@ from elastic_cp.client.api.datasets import Dataset
 from elastic_cp.client.api.job import Job, write_trace
 from elastic_cp.client.api.result import Result, just_written
 from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.notes import warn
 from elastic_cp.client.options import Location
 from elastic_cp.client.remote import wire
 from elastic_cp.client.remote.parcel import Parcel
@@ -247,7 +247,7 @@ def _forward(
         call = _sendable(wire.Call(of, parcel.arguments, hello.ticket if hello else None))
         answer = connection.call(name, call, parcel.files, patience_s, on_event, on_reply)
     for kind, text in dict.fromkeys(notes):
-        warnings.warn(text, getattr(sys.modules["elastic_cp"], kind, UserWarning), stacklevel=3)
+        warn(text, getattr(sys.modules["elastic_cp"], kind, UserWarning), stacklevel=3)
     if name == "cluster.submit":
         submissions.begun(answer.id)
     return answer

@@ -1,6 +1,5 @@
 """Other input, read as a result's own was, and summed over all but a few modes."""
 
-import warnings
 from collections.abc import Sequence
 from functools import partial
 
@@ -13,6 +12,7 @@ from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.own_files import OnlyHere
 from elastic_cp.client.api.warm_start import require_lists
 from elastic_cp.client.input_names import cluster_of_dataset, dataset_in
+from elastic_cp.client.notes import warn
 from elastic_cp.client.options import Location, Options, checked, with_list_read
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.errors import InputError
@@ -80,7 +80,7 @@ def margin_of(
     if margin.seen.dark_rows:
         is_copy = bool(options.unknown and options.unknown.is_inherited)
         advice = ". The list is the result's own copy, so give a corrected one with --unknown" * is_copy
-        warnings.warn(note_on_dark_rows(margin.seen.dark_rows) + advice, CellsLeftOut, 3)
+        warn(note_on_dark_rows(margin.seen.dark_rows) + advice, CellsLeftOut, 3)
     return margin
 
 

@@ -1,6 +1,5 @@
 """`score`: how well a result's patterns explain other data. It is a job with every mode fixed but one."""
 
-import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any, Unpack
 
@@ -15,6 +14,7 @@ from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.input_names import cluster_of_dataset
+from elastic_cp.client.notes import warn
 from elastic_cp.client.options import Location, Options, checked, several
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.modes import mode_of_days
@@ -115,7 +115,7 @@ def score(
         new = {each: rows_among(fitted.labels(each), result.labels(each)) == ABSENT for each in fixed}
     summary = fitted.summary
     for note in summary.notes_on_dark_rows:
-        warnings.warn(note, stacklevel=2)
+        warn(note, stacklevel=2)
     return Score(
         fit=summary.fit,
         own_fit=result.fit,

@@ -1,12 +1,12 @@
 """`track`: each component through a series of results, as a table and a page."""
 
-import warnings
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp.client.notes import warn
 from elastic_cp.client.options import Location, several
 from elastic_cp.client.results.component_series import Stage, caveats, followed
 from elastic_cp.client.results.folder import ResultFolder
@@ -38,7 +38,7 @@ def track(results: Sequence[ResultFolder | Location], *, out: Sequence[Location]
     opened = [each if isinstance(each, ResultFolder) else ResultFolder(each) for each in results]
     stages = followed(side_by_side(opened))
     for note in caveats(stages, [stage.result.location for stage in stages]):
-        warnings.warn(note, stacklevel=2)
+        warn(note, stacklevel=2)
     table = pa.concat_tables(_rows(stage) for stage in stages)
     table = table.take(np.arange(len(table)).reshape(len(stages), -1).T.ravel())
     for path in tables:

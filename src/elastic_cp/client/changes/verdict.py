@@ -13,7 +13,6 @@ Rules:
 - Under four earlier periods cannot show how much periods differ, so a usual spread is then added.
 """
 
-import warnings
 from dataclasses import dataclass, replace
 from statistics import median_low
 from typing import NamedTuple
@@ -307,10 +306,15 @@ def _shift(pair: Pair, has_shift: bool) -> Shift:
     return Shift(level, others, before, are_open(others), dispersion)
 
 
+def _median(values: Array, axis: int) -> Array:
+    """Of those that are not NaN, and with the axis kept. Where all are, it is NaN without a warning."""
+    is_empty = np.isnan(values).all(axis, keepdims=True)
+    return np.where(is_empty, np.nan, np.nanmedian(np.where(is_empty, 0.0, values), axis, keepdims=True))
+
+
 def _median_level(pair: Pair, is_open: Array, votes: Array) -> Array:
     ratios = np.where(votes, pair.after / np.maximum(pair.before, TINY), np.nan)
-    with warnings.catch_warnings(action="ignore"):  # Of a group without votes.
-        medians = np.nanmedian(ratios, axis=0)
+    medians = _median(ratios, 0)[0]
     after, before = ((each * is_open).sum(axis=0) + 0.5 for each in pair[:2])
     return np.asarray(np.where(votes.sum(axis=0) >= LEAST_VOTERS, medians, after / before).clip(1e-9))
 
@@ -369,13 +373,13 @@ def _of_days(sides: tuple[Array, ...], has_shift: bool) -> tuple[Array, Array]:
     )
     slots = slots._replace(before=slots.before * level, times=slots.times / level)
     is_kept = shift.is_open.reshape(shape)
-    with warnings.catch_warnings(action="ignore"):  # Of a label without counts.
+    with np.errstate(all="ignore"):  # Of a label without counts.
         ratios = np.where(is_kept & (slots.before >= TELLING), slots.after / slots.before, np.nan)
-        own = np.nanmedian(ratios, axis=-1, keepdims=True)
+        own = _median(ratios, -1)
         for _ in range(2):
             after, before = ((each * is_kept).sum(axis=-1, keepdims=True) + 0.5 for each in slots[:2])
             squares = slots.deviates(np.where(own > 0, own, after / before)) ** 2 / blur
-            typical = np.nanmedian(np.where(is_kept, squares, np.nan), axis=-1, keepdims=True)
+            typical = _median(np.where(is_kept, squares, np.nan), -1)
             is_kept, own = is_kept & (squares <= _EVENT**2 * np.maximum(typical / _MEDIAN_SQUARE, 1)), own * 0
     freedom = (is_kept.sum(axis=-1) - 1.0).clip(0)
     return (squares * is_kept).sum(axis=-1) / freedom.clip(1), freedom

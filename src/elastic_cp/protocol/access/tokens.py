@@ -5,9 +5,11 @@ import secrets
 from collections.abc import Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core.tokens import ROLES, Role, Token, digest_of, with_token
+from elastic_cp.protocol.core.tokens import RESTORED, ROLES, Role, Token, digest_of, with_token
 
 _NAME = re.compile(r"\w[\w.@+-]{0,99}")
 _MOST_PUBLIC_LETTERS = 1_000
@@ -35,6 +37,14 @@ async def add(control: Control, name: str, role: Role, private_labels: bool, pub
     )
     await control.ledger_registry.change_tokens(partial(with_token, token), ticket)
     return secret
+
+
+async def confirm(control: Control) -> None:
+    era = secrets.token_hex(6)
+    await control.ledger_registry.change_tokens(
+        lambda tokens: [replace(each, era=era) if each.era == RESTORED else each for each in tokens],
+        await control.once(),
+    )
 
 
 async def digest_named(control: Control, name: str) -> str:

@@ -12,7 +12,8 @@ from elastic_cp.protocol.core.rollback import Accepted, Rollback
 async def give(registry: Registry, *, is_loss_known: bool) -> None:
     datasets, _ = await registry.readable_datasets()
     versions = {each.id: each.version for each in datasets.values()}
-    state, token = Accepted(versions, (await registry.files_kept()).token), secrets.token_hex(8)
+    standings = tuple(each.standing for each in await registry.tokens())
+    state, token = Accepted(versions, (await registry.files_kept()).token, standings), secrets.token_hex(8)
     if is_loss_known:
         await _go_on_from(registry, state)
     ends_a_stall = False
@@ -30,12 +31,15 @@ async def give(registry: Registry, *, is_loss_known: bool) -> None:
 async def note_loss(registry: Registry, lost: str, before: Rollback) -> None:
     """Stalls the cluster, unless there has been a consent since `before`."""
     rollback = await registry.update_rollback(lambda found: found.noticed(lost, before))
-    if not rollback.lost and rollback.state:
+    if rollback.lost:
+        await registry.restore_tokens()
+    elif rollback.state:
         await _go_on_from(registry, rollback.state)
 
 
 async def _go_on_from(registry: Registry, state: Accepted) -> None:
     """Whatever has changed since the consent is of the new history."""
+    await registry.restore_tokens(set(state.tokens))
     await registry.update_datasets(
         lambda old: old.restored() if old.version == state.versions.get(old.id) else old
     )

@@ -34,7 +34,7 @@ from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, R
 from elastic_cp.protocol.core.rollback import Rollback
 from elastic_cp.protocol.core.tasks import every, few_at_a_time, first, now
 from elastic_cp.protocol.core.tickets import Page, Stub, Ticket
-from elastic_cp.protocol.core.tokens import Token
+from elastic_cp.protocol.core.tokens import RESTORED, Token
 from elastic_cp.tensor.source import Schema
 
 T = TypeVar("T")
@@ -557,6 +557,19 @@ class Registry:
     ) -> None:
         """As `update_roster`."""
         await self._swap("tokens", list[Token], lambda found: change(found or []), ticket)
+
+    async def restore_tokens(self, among: Container[str] | None = None) -> None:
+        """When the ledger has gone back. `among` has the `standing` of those that it had then."""
+
+        def marked(own: Token) -> Token:
+            return replace(own, era=RESTORED) if among is None or own.standing in among else own
+
+        async def plan(draft: _Draft) -> None:
+            old = await draft.read("tokens", list[Token]) or []
+            if (new := list(map(marked, old))) != old:
+                draft.values["tokens"] = new
+
+        await self._transact("tokens", plan)
 
     async def stub_count(self, page: int) -> int:
         return (await self._read(tickets.key_of(page), Page) or Page()).count

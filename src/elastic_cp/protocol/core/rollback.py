@@ -12,6 +12,8 @@ class Accepted(msgspec.Struct, frozen=True):
     """By the dataset's id."""
     kept: str
     """The token of `keep-files`."""
+    tokens: tuple[str, ...] = ()
+    """The `standing` of each of the gateway's."""
 
 
 class Rollback(msgspec.Struct, frozen=True):

@@ -11,6 +11,11 @@ Role = Literal["viewer", "analyst", "operator"]
 ROLES: tuple[Role, ...] = get_args(Role)
 """Each may do all that those before it may."""
 MOST_TOKENS = 2_000
+RESTORED = "restored"
+AWAITING_CONFIRMATION = (
+    "the cluster was restored, which brings revoked tokens back, so no earlier token is served. With the "
+    "cluster's keys, check `elastic-cp token list`, revoke any again, and run `elastic-cp token confirm`"
+)
 
 
 class Token(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,7 +28,7 @@ class Token(msgspec.Struct, frozen=True, kw_only=True):
     added_at: float
     digest: str
     era: str = ""
-    """Is drawn anew when the operator confirms it after a restore."""
+    """RESTORED until the operator has confirmed it after a restore, and then drawn anew."""
 
     @property
     def standing(self) -> str:

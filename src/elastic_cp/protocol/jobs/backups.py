@@ -96,7 +96,7 @@ class Backups:
         await every(self._ask(node, Remove(node.incarnation, (folder,))) for node in marked)
 
     async def note_restore(self, listed: DatasetRecord, listings: Listings) -> None:
-        """Marks every dataset as restored, if these disks show that the ledger has been."""
+        """Marks every dataset and token as restored, if these disks show that the ledger has been."""
         catalog, name = self._catalog, listed.name
         record = catalog.datasets[name]
         marked = {node for node, each in listings.items() if f"{record.id}/{RESTORED}" in each}
@@ -105,6 +105,7 @@ class Backups:
             is_news and not _is_vouched_for(record, listings, marked, keeps_files=catalog.keeps_files)
         ) or self._is_nowhere(listed, listings):
             known = tuple(sorted(self._members.nodes))
+            await catalog.restore_tokens()
             await catalog.update_files_kept(FilesKept.restored)
             for each in sorted(catalog.datasets, key=name.__eq__):  # Its own last, in case the leader ends.
                 await catalog.update_dataset(each, lambda old: replace(old.restored(), marked=known))
@@ -124,6 +125,11 @@ class Backups:
         """Replaces a version that lacks files, or is behind, by one that the disks have, if there is one."""
         down, saved = self._down(), saved_records.copies_in(record, listings)
         other = await saved_records.later(down, record, saved, present)
+        is_behind = (
+            self.may_be_behind(record, listings) and self._are_all(listings) and not record.restored_in
+        )
+        if (other or is_behind) and not record.is_as_restored:
+            await self._catalog.restore_tokens()
         if other is None and record.is_as_restored and self._lacks_a_file(record, listings, present):
             other = await saved_records.earlier(down, record, saved, present)
             if other is None and self._was_begun_meanwhile(record, listings):
@@ -131,7 +137,7 @@ class Backups:
         if other:
             taken_up = functools.partial(saved_records.taken_up, other, record.version)
             await self._catalog.update_dataset(record.name, taken_up)
-        elif self.may_be_behind(record, listings) and self._are_all(listings) and not record.restored_in:
+        elif is_behind:
             # Only once, since the copies of a history that was given up stay until versions pass them.
             await self._catalog.update_dataset(record.name, lambda old: old.restored())
 

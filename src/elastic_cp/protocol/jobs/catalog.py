@@ -244,6 +244,9 @@ class Catalog:
     def keeps_files(self) -> bool:
         return self.files_kept.is_in_force(self.datasets.values())
 
+    async def restore_tokens(self) -> None:
+        await self._registry.restore_tokens()
+
     async def update_files_kept(self, change: Callable[[FilesKept], FilesKept]) -> None:
         await self._registry.update_files_kept(change)
         await self.scan()

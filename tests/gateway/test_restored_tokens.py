@@ -1,0 +1,40 @@
+"""A restore brings revoked tokens back, so none is served until the operator has confirmed the list."""
+
+import pytest
+
+from elastic_cp import Cluster
+from tests.cli.running import TAP_MODES, run
+from tests.cluster.test_backups import follow
+from tests.cluster.waiting import eventually
+from tests.gateway.site import Gateway, week
+
+
+UNMARKED = pytest.mark.xfail(strict=True, reason="a restore is marked only in the folders of datasets")
+
+
+@pytest.mark.parametrize("has_a_dataset", [True, pytest.param(False, marks=UNMARKED)])
+def test_after_a_restore_tokens_wait_for_the_operator(tmp_path, has_a_dataset):
+    path, copy = tmp_path / "cluster", tmp_path / "copy"
+    try:
+        with Cluster.up(path, 2) as cluster:
+            if has_a_dataset:
+                cluster.dataset("taps").add(week(0)[:1000], modes=TAP_MODES, no_key=True)
+            secrets = [cluster.add_token(name, "operator") for name in ("leaver", "stayer")]
+        follow(2, CLUSTER=path, COPY=copy)
+        run("token", "revoke", "leaver", "--cluster", path)
+        follow(3, CLUSTER=path, COPY=copy)
+        with Gateway(path, tmp_path) as gateway:
+
+            def waits(answer):
+                return answer.status == 401 and b"token confirm" in answer.body
+
+            def answers():
+                return [gateway.request("POST", "/v1/cluster.jobs", own) for own in secrets]
+
+            eventually(lambda: all(map(waits, answers())), 120 if has_a_dataset else 5)
+            assert "token confirm" in run("token", "list", "--cluster", path).stderr
+            run("token", "revoke", "leaver", "--cluster", path)
+            run("token", "confirm", "--cluster", path)
+            eventually(lambda: [own.status for own in answers()] == [401, 200])
+    finally:
+        run("cluster", "down", path)
