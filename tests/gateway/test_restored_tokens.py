@@ -9,10 +9,7 @@ from tests.cluster.waiting import eventually
 from tests.gateway.site import Gateway, week
 
 
-UNMARKED = pytest.mark.xfail(strict=True, reason="a restore is marked only in the folders of datasets")
-
-
-@pytest.mark.parametrize("has_a_dataset", [True, pytest.param(False, marks=UNMARKED)])
+@pytest.mark.parametrize("has_a_dataset", [True, False])
 def test_after_a_restore_tokens_wait_for_the_operator(tmp_path, has_a_dataset):
     path, copy = tmp_path / "cluster", tmp_path / "copy"
     try:
@@ -31,8 +28,12 @@ def test_after_a_restore_tokens_wait_for_the_operator(tmp_path, has_a_dataset):
             def answers():
                 return [gateway.request("POST", "/v1/cluster.jobs", own) for own in secrets]
 
-            eventually(lambda: all(map(waits, answers())), 120 if has_a_dataset else 5)
+            eventually(lambda: all(map(waits, answers())))
             assert "token confirm" in run("token", "list", "--cluster", path).stderr
+            eventually(lambda: not list(path.glob("nodes/*/restored")))
+            if has_a_dataset:
+                with Cluster(path) as cluster:
+                    eventually(lambda: cluster.dataset("taps").show().restored_in)
             run("token", "revoke", "leaver", "--cluster", path)
             run("token", "confirm", "--cluster", path)
             eventually(lambda: [own.status for own in answers()] == [401, 200])

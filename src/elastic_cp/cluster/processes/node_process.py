@@ -1,5 +1,6 @@
 """The life of one node's process: claim the folder, listen, build the Host, run the Node."""
 
+import contextlib
 import functools
 import logging
 import math
@@ -31,8 +32,10 @@ from elastic_cp.cluster.storage import bookmarks, disk, files, reserve
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.model.paging.pool import Pools
 from elastic_cp.protocol.core.ports import Bookmark, Host, Ledger, Member, Network, Request
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.listing.mount_watch import watch_mounts
+from elastic_cp.protocol.storage.messages import RESTORED
 from elastic_cp.tensor.input import mounts
 
 SWITCH_INTERVAL_S = 0.0005
@@ -84,9 +87,17 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
                 guard_running_loop()
                 assert host.pools is not None
                 trimming = keep_within(me.memory_bytes, host.pools.are_in_use)
-                await every([node.run(), watch_mounts(host), trimming])
+                await every([node.run(), watch_mounts(host), trimming, _note_restore(me, ledger)])
 
     uvloop.run(main())
+
+
+async def _note_restore(me: Member, ledger: Ledger) -> None:
+    """The manual's scripts leave this mark. Those of datasets come too late, and there may be none."""
+    if (mark := Path(me.data_dir, RESTORED)).exists():
+        await Registry(ledger).restore_tokens()
+        with contextlib.suppress(OSError):
+            mark.rmdir()
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:
