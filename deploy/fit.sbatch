@@ -15,7 +15,8 @@ mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ((${#machines[@]} == 1)); then
     TMPDIR=${ELASTIC_CP_SCRATCH:-${TMPDIR:-/tmp}} exec elastic-cp fit "$@"
 fi
-ledger=$(printf '%s:'"${ELASTIC_CP_LEDGER_PORT:-7380}"',' "${machines[@]:0:${#machines[@]} < 3 ? 1 : 3}")
+# The job ends with the first machine anyway, since that runs this script.
+ledger=${machines[0]}:${ELASTIC_CP_LEDGER_PORT:-7380}
 
 # The keys must reach every machine, and stay out of the folder that jobs may read.
 private=$(mktemp -d "${ELASTIC_CP_KEYS_IN:-$HOME}/elastic-cp-job-$SLURM_JOB_ID.XXXXXX")
@@ -27,7 +28,7 @@ clean_up() {
 }
 trap clean_up EXIT
 trap 'exit 143' TERM
-elastic-cp cluster init "$cluster" --ledger "${ledger%,}" --data-folder "$shared" \
+elastic-cp cluster init "$cluster" --ledger "$ledger" --data-folder "$shared" \
     --node-port "${ELASTIC_CP_NODE_PORT:-7400}" >/dev/null
 
 # Each machine removes its own files, since no new step can start once the job is cancelled.

@@ -6,4 +6,4 @@
 
 **The fix.** `reading()` clears it. The three commands take `--allow-overlap` themselves, as their refusal already advised. `verify` reads the job's own files, and keeps it.
 
-**Test.** `tests/cli/test_consent.py`
+**Test.** `tests/cli/test_later_options.py`

@@ -183,3 +183,14 @@ def test_a_lazy_frame_keeps_its_order_over_several_files(scan, tmp_path, monkeyp
     monkeypatch.delattr(tables, "_write_table")
     assert read(scan(path)) == rows(CURRENT)
     assert elastic_cp.inspect(scan(path), modes=TAP_MODES).rows == len(CURRENT)
+
+
+def test_a_shallow_clone_names_its_files_by_whole_addresses(tmp_path):
+    deltalake.write_deltalake(tmp_path / "the source", week(0))
+    log = f"_delta_log/{0:020}.json"
+    actions = [json.loads(line) for line in (tmp_path / "the source" / log).read_text().splitlines()]
+    for added in (each["add"] for each in actions if "add" in each):
+        added["path"] = (tmp_path / "the source" / added["path"]).as_uri()
+    (tmp_path / "clone" / log).parent.mkdir(parents=True)
+    (tmp_path / "clone" / log).write_text("\n".join(map(json.dumps, actions)))
+    assert read(tmp_path / "clone") == rows(week(0))

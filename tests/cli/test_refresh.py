@@ -2,12 +2,15 @@
 
 import json
 import subprocess
-from datetime import date
+from collections import Counter
+from datetime import date, timedelta
 
 import pytest
 
-from elastic_cp import InputError, LargeDrop
-from elastic_cp.client.api.refresh import period
+from elastic_cp import InputError, LargeDrop, fit
+from elastic_cp.client.api.refresh import divided, period
+from elastic_cp.client.options import Options
+from elastic_cp.tensor.source import InputOptions
 from tests.cli.dataset_support import FITTED, KEY, as_columns, day, taps, voided, write
 from tests.cli.running import COMMAND
 
@@ -89,3 +92,32 @@ def test_a_result_of_files_begins_a_dataset(cluster, feed, tmp_path):
         upload=True,
     )
     assert (result.summary.total, cluster.dataset(tmp_path.name).show().key) == (7 * 60, tuple(KEY))
+
+
+def test_every_option_of_the_input_reaches_a_first_add_or_is_only_the_fits():
+    of_the_fit = {"since", "until", "where", "leave_out", "lookup"}
+    names = Options.__annotations__.keys() & {*InputOptions.__struct_fields__}
+    assert divided(dict.fromkeys(names, ()), None, is_first=True)[0].keys() == names - of_the_fit
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_a_first_refresh_gives_the_dataset_its_days(cluster, feed, tmp_path, is_warm):
+    options = {"modes": FITTED, "key": KEY, "day_starts": "12:00", "rank": 1}
+    warm = {"warm_start": fit(feed, cluster=cluster, **options)} if is_warm else options
+    cluster.refresh(tmp_path.name, feed, 1, tmp_path / "out", until=day(13), keep=True, **warm)
+    days = Counter(str(row["time"] - timedelta(hours=12))[:10] for at in range(21) for row in taps(at, 60))
+    assert cluster.dataset(tmp_path.name).show().rows_by_day == days
+
+
+def test_a_first_refresh_stores_the_column_that_dates_its_rows(cluster, tmp_path):
+    rows = [row | {"service_day": day(at + 1)} for at in range(14) for row in taps(at, 60)]
+    options = {
+        "modes": FITTED,
+        "key": KEY,
+        "dated_by": "service_day",
+        "rank": 1,
+        "until": day(13),
+        "keep": True,
+    }
+    cluster.refresh(tmp_path.name, write(tmp_path / "taps.csv", rows), 1, tmp_path / "out", **options)
+    assert cluster.dataset(tmp_path.name).show().dates == (day(1), day(14))

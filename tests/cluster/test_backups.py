@@ -126,6 +126,27 @@ def test_earlier_files_in_a_folder_that_node_has_refused_replace_no_backup(tmp_p
     assert earlier.items() <= archived(backup).items()
 
 
+@pytest.mark.parametrize("part", ["etcd", "nodes/0"])
+def test_a_disk_that_was_swapped_for_an_empty_one_replaces_no_backup(tmp_path, part):
+    def use_disk(name):
+        (
+            disk := disk_ids.DiskId(data / part, [tmp_path / "record"], disk_ids.Stamp(disk_ids.FORMAT, name))
+        ).stamp()
+        disk.release()
+
+    data, backup = tmp_path / "data", tmp_path / "backup.tgz"
+    write_all(data, CONTENTS)
+    for _ in range(2):
+        use_disk("first")
+        follow(0, DATA=data, BACKUP=backup)
+    good = archived(backup)
+    (data / part / disk_ids.STAMP).unlink()
+    use_disk("second")
+    with pytest.raises(subprocess.CalledProcessError):
+        follow(0, DATA=data, BACKUP=backup)
+    assert archived(backup) == good
+
+
 @pytest.mark.parametrize("point", ["", "data", "data/etcd", "data/nodes", "data/nodes/0"])
 def test_earlier_files_under_a_point_that_fstab_names_replace_no_backup(tmp_path, point):
     """Also before `node` has started there."""

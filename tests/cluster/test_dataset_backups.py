@@ -1,5 +1,7 @@
 """The manual's steps for backup and restore, on clusters that hold a dataset."""
 
+import shutil
+
 import pytest
 
 from elastic_cp import Cluster
@@ -19,7 +21,7 @@ def assert_is_back_and_says_so(path, feed, result, erased=()):
     with Cluster(path) as cluster:
         dataset = cluster.dataset("taps")
         job = cluster.submit(dataset, 1, modes=["rider", "station"])
-        eventually(lambda: dataset.show().restored_in == 1 + bool(erased))
+        eventually(lambda: (dataset.show().version, dataset.show().restored_in) == (1 + bool(erased), 1))
         assert not dataset.show().keeps_files and job.status().dataset_version is None
         assert_says_so(path)
         dataset.reopen()
@@ -92,8 +94,16 @@ def test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures(tmp_path)
             run("dataset", "reopen", "taps", "--cluster", copy)
             assert job.finish(tmp_path / "result").summary.total == total_of(feed)
             assert not dataset.show().erasure
+            eventually(lambda: not list(copy.glob("nodes/*/files/dataset-*/restored")))
     finally:
         local.down(copy)
+    try:  # The copy was tried out, and the cluster's own files are lost.
+        shutil.rmtree(path.resolve() / "nodes")
+        follow(3, CLUSTER=path, COPY=copy)
+        with Cluster(path) as cluster:
+            eventually(lambda: cluster.dataset("taps").show().restored_in == 2)
+    finally:
+        local.down(path)
 
 
 def test_a_local_cluster_that_has_a_disk_to_itself_is_restored(tmp_path):

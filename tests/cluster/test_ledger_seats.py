@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from elastic_cp import Cluster
 from elastic_cp.cluster.config import connect
@@ -145,6 +146,15 @@ def test_a_long_log_from_before_a_restore_does_not_keep_the_others_from_voting()
         "b": report(("first", "restored"), ["old", "a"], Position(3, 50)),
     }
     assert [name for name in reports if restart_rules.may_vote(name, reports)] == ["a", "b"]
+
+
+@pytest.mark.parametrize(("restored", "hosts", "seats"), [(1, 3, 1), (1, 5, 1), (2, 5, 2), (2, 5, 3)])
+def test_logs_from_a_time_with_fewer_voters_do_not_elect_one_of_their_own(restored, hosts, seats):
+    names = [f"host {at}" for at in range(hosts)]
+    old, new = (report(("first",), names, Position(3, entry)) for entry in (10, 50))
+    reports = {name: replace(new, seats=hosts) for name in names}
+    reports |= dict.fromkeys(names[:restored], replace(old, seats=seats))
+    assert [name for name in names if restart_rules.may_vote(name, reports)] == names[restored:]
 
 
 def test_resume_does_not_refuse_for_a_host_that_is_just_starting(monkeypatch, tmp_path):

@@ -138,7 +138,7 @@ class Backup:
             assert not rest.lost(world, version_files(record))
             state = await state_of(world)
             assert (state.copies.fewest, state.keeps_files) == (3, False)
-            assert f"has gone back to version {record.version}" in await notes(world)
+            assert f"has gone back to version {restored.version}" in await notes(world)
             assert state.erasure, "none is complete before the operator's word"
             await finished(world, await world.control.submit(changing(reopens=True)))
             await asyncio.sleep(30)

@@ -4,15 +4,21 @@ import asyncio
 import cProfile
 from datetime import date
 
+import numpy as np
+
 from elastic_cp.errors import InputError
+from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.datasets import delete_dataset
+from elastic_cp.protocol.access.erased_filter import without_erased
 from elastic_cp.protocol.changes.add import file_order, identity
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.core.ports import Refused
-from elastic_cp.protocol.core.records import Source
+from elastic_cp.protocol.core.records import Source, Spec
 from elastic_cp.protocol.listing.reads import fault_text
 from elastic_cp.protocol.load.reader import Reader
-from elastic_cp.tensor.source import InputFile
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.source import InputFile, InputOptions
 from tests.simulation import users
 from tests.simulation.scenarios import finished
 from tests.simulation.stored_datasets import NAME
@@ -34,6 +40,29 @@ def test_erasures_and_drops_go_on_without_the_notes_and_hold_when_those_are_back
         copies[0].damaged = False  # As from a backup.
         await finished(world, job, 300)
         assert taps.record.addendum is None
+
+    play(story)
+
+
+def test_a_warm_start_lacks_a_rider_who_was_erased_while_the_notes_were_away():
+    async def story(world, taps):
+        await asyncio.sleep(10)
+        copies, riders = (
+            world.written[taps.record.notes.name],
+            sorted({row.rider for row in first_rows(taps)})[:2],
+        )
+        for file in copies:
+            file.damaged = True
+        await finished(world, await taps.erase(riders[:1]), 200)
+        for file in copies:
+            file.damaged = False
+        rows = {"rider": EarlierRows(Labels.from_strings(list(map(str, riders))), np.ones((2, 1)))}
+        spec = Spec(inputs=(), options=InputOptions(), settings=Settings(rank=1))
+        _, sent, _ = await without_erased(world.control, taps.record, spec, rows, None)
+        assert taps.record.addendum and sent["rider"].labels.to_list() == [str(riders[1])]
+
+    def first_rows(taps):
+        return next(iter(taps.feed.files.values()))
 
     play(story)
 

@@ -1,6 +1,7 @@
 """What unfinished changes and dead clients leave of a dataset's labels."""
 
 import asyncio
+from datetime import date
 
 import pytest
 
@@ -67,6 +68,17 @@ def test_an_erasure_waits_for_an_upload_that_another_add_or_clock_precedes(skew_
             await finished(world, await clients[1])
         await asyncio.sleep(60)
         assert (await state_of(world)).erasure is None
+
+    play(story)
+
+
+def test_a_later_refresh_holds_no_label_of_an_erasure_whose_job_is_deleted():
+    async def story(world, taps):
+        paths = list(taps.feed.files)
+        await finished(world, erasure := await taps.erase([taps.feed.files[paths[0]][0].rider]))
+        await world.control.delete(erasure)
+        await finished(world, await taps.refresh(paths, date(2025, 3, 3)))
+        assert (await state_of(world)).jobs_before_erasure == ()
 
     play(story)
 

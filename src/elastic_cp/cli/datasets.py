@@ -219,7 +219,7 @@ def _notes(facts: "DatasetFacts") -> Iterator[str]:
         yield f"note: these jobs may still hold an erased label, until `elastic-cp delete JOB`: {jobs}"
     if facts.erased_in:
         yield (
-            f"note: results of versions before {facts.erased_in}, and of plain files, may still hold "
+            "note: results from before the erasure, and of plain files, may still hold "
             "an erased label. `elastic-cp erase RESULT_DIR... --labels MODE=FILE` finds and removes it"
         )
 

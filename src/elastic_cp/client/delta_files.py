@@ -3,6 +3,7 @@
 Spark matches such names. `deltalake` reads nulls for them, so the files of such a table are read here.
 """
 
+import re
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import copy_context
@@ -56,6 +57,12 @@ def _importable(schema: Any) -> Any:
     return schema
 
 
+def _located(path: str, folder: str | None) -> str:
+    """The log of a shallow clone has whole addresses."""
+    path = re.sub("^file:(//)?", "", path)
+    return path if path.startswith("/") or "://" in path else f"{folder}/{path}"
+
+
 class _Files:
     def __init__(self, table: Any, place: str | None) -> None:
         from deltalake.fs import DeltaStorageHandler
@@ -64,7 +71,7 @@ class _Files:
         self._actions = pa.table(table.get_add_actions(flatten=True))
         self._paths = [unquote(path) for path in self._actions["path"].to_pylist()]
         sizes = dict(zip(self._paths, self._actions["size_bytes"].to_pylist(), strict=True))
-        self._open: Callable[[str], pa.NativeFile] = lambda path: open_stored(f"{place}/{path}")
+        self._open: Callable[[str], pa.NativeFile] = lambda path: open_stored(_located(path, place))
         if place is None:
             self._open = DeltaStorageHandler.from_table(
                 table._table, table._storage_options, sizes

@@ -62,6 +62,7 @@ class ChangeChecker:
         """After a restore. The cluster's own jobs have the seed 0."""
         del self.versions[version + 1 :], self._files[version + 1 :]
         self.erasures[0], self._purged_in = erased_later, 0
+        self._made = {job: made for job, made in self._made.items() if made <= version}
 
     def tensor_of(self, job, version):
         options = job.spec.options
@@ -144,7 +145,11 @@ class ChangeChecker:
     def _check_failure(self, job):
         spec, since = self._submitted[job.id]
         versions = self.versions[since:]
-        if job.change and job.id not in self._made and "No space left on device" in job.reason:
+        is_tight = all(
+            place.platter.free_bytes() < 10**6 for place in self._world.places if "much free" in job.reason
+        )
+        lacks_room = "No space left on device" in job.reason or ("much free" in job.reason and is_tight)
+        if job.change and job.id not in self._made and lacks_room:
             return
         if (
             (record := self._world.datasets.records.get(self._name))

@@ -13,7 +13,7 @@ from tests.simulation.checkers.zones import shared_zone
 
 def version_files(record):
     named = [record.notes, *(file for each in record.tile_files for file in (each.file, each.cancelled))]
-    named += [record.sample, record.lists, *(each.file for each in record.lost_files)]
+    named += [record.sample, record.lists, record.addendum, *(each.file for each in record.lost_files)]
     return {file.name: file.stored for file in named if file}
 
 

@@ -22,8 +22,9 @@ _OF_THE_FILES = (
 """They tell how rows are read. The fit has them from the dataset."""
 _ONLY_OF_THE_ADD = (*_OF_THE_FILES, "allow_overlap", "closed", "unknown")
 _OF_BOTH = ("exact_labels", "dated_by", "week_starts", "timezone")
-_OF_A_FIRST_ADD = ("modes", "value", "count_rows")
-"""They choose what is stored. Later they choose among that."""
+_OF_THE_CALENDAR = ("dated_by", "day_starts", "week_starts")
+_OF_A_FIRST_ADD = ("modes", "value", "count_rows", "value_is", "day_starts")
+"""They choose what is stored, and by which days. Later they are only for the fit."""
 
 
 def period(weeks: int, until: date | str | None, today: date | None = None) -> tuple[date, date]:
@@ -63,19 +64,20 @@ def divided(options: Options, earlier: Result | None, *, is_first: bool) -> tupl
     of_add = {name: given[name] for name in names if name in given}
     if is_first and earlier:  # The dataset's files are read as that result's were.
         reading, has_value = earlier.summary.reading(), given.keys() & {"value", "count_rows"}
-        known = (*_OF_THE_FILES, "dated_by", "modes", *(() if has_value else ("value", "count_rows")))
+        known = (*_OF_THE_FILES, *_OF_THE_CALENDAR, "modes", *(() if has_value else ("value", "count_rows")))
         of_add = {name: own for name in known if (own := getattr(reading, name))} | of_add
     if is_first and of_add.get("modes"):
         lookups = msgspec.convert(given.get("lookup", ()), list[Lookup])
         lookups = lookups or list(earlier.summary.reading().lookup if earlier else ())
-        of_add["modes"] = _stored_columns(of_add["modes"], given.get("where") or [], lookups)
+        others = [*(own["name"] for own in given.get("where") or []), *filter(None, [of_add.get("dated_by")])]
+        of_add["modes"] = _stored_columns(of_add["modes"], others, lookups)
     of_fit = {
         name: value for name, value in given.items() if name in _OF_BOTH or name not in _ONLY_OF_THE_ADD
     }
     return cast(Options, of_add), cast(Options, of_fit)
 
 
-def _stored_columns(modes: list[str], where: list[Mapping[str, Any]], lookups: list[Lookup]) -> list[str]:
+def _stored_columns(modes: list[str], others: list[str], lookups: list[Lookup]) -> list[str]:
     def sources(name: str) -> list[str]:
         return (
             [lookup.column]
@@ -89,7 +91,7 @@ def _stored_columns(modes: list[str], where: list[Mapping[str, Any]], lookups: l
         return set(mode.strip().lower().partition(":")[0].split("+"))
 
     stored = list(dict.fromkeys(source for mode in modes for source in sources(mode)))
-    for name in (source for own in where for source in sources(own["name"])):
+    for name in (source for own in others for source in sources(own)):
         stored += [name] * (not any(columns(name) & columns(mode) for mode in stored))
     return stored
 

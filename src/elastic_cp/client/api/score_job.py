@@ -15,7 +15,7 @@ from elastic_cp.client.api.result import Result
 from elastic_cp.client.api.whole_fit import fit
 from elastic_cp.client.input_names import cluster_of_dataset
 from elastic_cp.client.notes import warn
-from elastic_cp.client.options import Location, Options, checked, several
+from elastic_cp.client.options import Location, Options, checked, settled, several, with_list_read
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.modes import mode_of_days
 from elastic_cp.client.results.observed import weekdays_at
@@ -78,7 +78,8 @@ def score(
             )
         free = (result.summary.names.called(mode) or mode) if mode else mode_to_assign(result)
         fixed = _modes_to_hold(result, free)
-        options = Options(ridge=result.summary.options.get("ridge", 0.0), fix=fixed) | options
+        options = Options(ridge=result.summary.options.get("ridge", 0.0), fix=fixed) | settled(options)
+        options = with_list_read(options, result.summary.reading())  # A second fit may follow.
 
         own, days = _found_parts(result, result), mode_of_days(result)
         if days and not options.get("modes"):  # Or the job's result, which nobody else sees, hides its dates.

@@ -444,6 +444,8 @@ class EtcdMember:
             return "the ledger has resumed without this member"
         if flaw := self._folder.flaw or (mine.flaw if mine.flaw == Flaw.SUPERSEDED else None):
             return flaw.value
+        if restart_rules.knows_fewer_voters(mine, serving.values()):
+            return "its log is from a time when the ledger had fewer voters"
         differs = await database_comparison.differs_at_rest(self._etcd.folder, self._peers, serving)
         return Flaw.DIFFERS.value if differs else ""
 

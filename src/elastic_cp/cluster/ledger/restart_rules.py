@@ -1,7 +1,8 @@
 """Decides when a ledger host that starts with a log may let its member vote, and who begins a new lineage.
 
 Nothing on a restored disk says that it is old, and its vote can elect a member that lacks committed history.
-So etcd starts only on a log without a flaw, and only when one of these holds:
+So etcd starts only on a log without a flaw, which knows as many voters as any newer one, and only
+when one of these holds:
 
 the others serve     they have committed without this member, so they have all that it ever acknowledged
 the others served    the same, on the word of one that still votes, and has served since this host waits
@@ -13,6 +14,7 @@ nothing is lost by it, and the members could never serve as they are.
 """
 
 import secrets
+from collections.abc import Iterable
 
 from elastic_cp.cluster.ledger import lineages
 from elastic_cp.cluster.ledger.bootstrap import Resumption
@@ -31,6 +33,9 @@ def may_vote(me: str, reports: Reports) -> bool:
         return False
     if any(each.flaw and _knows_more(each, newest) for each in everyone.values()):
         return False
+    ahead = [each for each in members.values() if each.log_end == newest]
+    if (members[me].log_end or _NO_LOG) < newest and knows_fewer_voters(members[me], ahead):
+        return False
     behind = sorted(
         (each.votes, not each.standing.is_learner, each.log_end or _NO_LOG, name)
         for name, each in members.items()
@@ -38,6 +43,11 @@ def may_vote(me: str, reports: Reports) -> bool:
     )
     too_few = max(1, sum(not each.standing.is_learner for each in members.values()) // 2)
     return me not in [name for *_, name in behind[:-too_few]]
+
+
+def knows_fewer_voters(report: Report, others: Iterable[Report]) -> bool:
+    """A log elects by its own seats, of which a backup from after a resumption has only one."""
+    return not report.standing.is_learner and 0 < report.seats < max(each.seats for each in others)
 
 
 def is_vouched_for(me: str, reports: Reports, hosts: int) -> bool:
@@ -48,7 +58,8 @@ def is_vouched_for(me: str, reports: Reports, hosts: int) -> bool:
     peers = (
         r for r in reports.values() if (r.ledger, r.standing.lineage) == (mine.ledger, mine.standing.lineage)
     )
-    return any(each.votes and mine.wait in each.served_during for each in peers)
+    served = [each for each in peers if each.votes and mine.wait in each.served_during]
+    return bool(served) and not knows_fewer_voters(mine, served)
 
 
 def recovery_source(reports: Reports, hosts: int) -> str | None:

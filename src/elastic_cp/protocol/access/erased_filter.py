@@ -42,11 +42,14 @@ async def without_erased(
     if dataset.erased_in and dataset.notes:
         from elastic_cp.protocol.access.windows import read_whole
         from elastic_cp.protocol.changes.notes import Notes
+        from elastic_cp.protocol.changes.removal.receipts import joined
 
-        try:
-            erased = (await read_whole(control, dataset.notes, Notes)).erased
-        except Unreachable:
-            erased, version = {}, 0
+        erased: dict[str, bytes] = {}
+        for file in filter(None, [dataset.notes, dataset.addendum]):
+            try:
+                erased = joined(erased, (await read_whole(control, file, Notes)).erased)
+            except Unreachable:
+                version = 0
         pruner = Pruner(dataset.schema, dataset.options, erased, dataset.salt)
         spec = replace(spec, options=pruner.pruned(spec.options))
         rows = {mode: _others(pruner, mode, own) for mode, own in rows.items()}

@@ -25,7 +25,7 @@ class Changing:
 
     @classmethod
     async def begin(cls, view: View, change: Change) -> "Changing":
-        if await claims.change_ahead(view.cluster.registry, view.writer.record):
+        if await claims.change_ahead(view.cluster, view.writer.record):
             raise Recover
         if not view.spec.inputs:
             found, _ = existing(change.dataset, await current(view.cluster.registry, change.dataset))

@@ -12,10 +12,9 @@ from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord, State
-from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.epochs.durability import NewFiles
-from elastic_cp.protocol.epochs.view import QUEUE_PHASE, JobWriter, Recover, Superseded, View
+from elastic_cp.protocol.epochs.view import QUEUE_PHASE, Cluster, JobWriter, Recover, Superseded, View
 from elastic_cp.protocol.storage.messages import AwaitCopies
 
 LOOK_EVERY_S = 0.25
@@ -26,10 +25,10 @@ SPARE_COPIES_S, LAGGING_COPIES_S = 10.0, 1.0
 """How long a commit waits for third copies: in all, and at least for those that lag behind the others."""
 
 
-async def await_turn(registry: Registry, writer: JobWriter) -> None:
+async def await_turn(cluster: Cluster, writer: JobWriter) -> None:
     """Call it while the job has no nodes, which the change ahead may need."""
     phase, said, moved_at = writer.phase, None, now()
-    while ahead := await change_ahead(registry, writer.record):
+    while ahead := await change_ahead(cluster, writer.record):
         state: State = "queued"
         text = f"waiting for job {ahead.id}, which changes the same dataset"
         if ahead.state != "stalled":
@@ -46,17 +45,19 @@ async def await_turn(registry: Registry, writer: JobWriter) -> None:
         await writer.write(lambda record: replace(record, state="queued", reason=None))
 
 
-async def change_ahead(registry: Registry, record: JobRecord) -> JobRecord | None:
-    """The job that has the claim never waits."""
+async def change_ahead(cluster: Cluster, record: JobRecord) -> JobRecord | None:
+    """The job that has the claim never waits. One that waits for an upload or a change lets others pass."""
     if (name := _changed_by(record)) is None:
         return None
-    jobs, _ = await registry.readable_jobs()
+    jobs, _ = await cluster.registry.readable_jobs()
     rivals = [
-        job for job, own in jobs.items() if _changed_by(own) == name and not (own.ended or own.uploading)
+        job
+        for job, own in jobs.items()
+        if _changed_by(own) == name and not (own.ended or own.uploading or cluster.holds_back(job))
     ]
     if set(rivals) <= {record.id}:
         return None
-    dataset = await registry.dataset(name)
+    dataset = await cluster.registry.dataset(name)
     holder = dataset.claimed_by.job if dataset and dataset.claimed_by else None
     ahead = holder if holder in rivals else rivals[0]
     return None if ahead == record.id else jobs[ahead]
@@ -73,7 +74,7 @@ def without_room(change: Change, reason: str) -> str:
 
 async def claim(view: View, name: str) -> DatasetRecord:
     earlier = await view.cluster.registry.dataset(name)
-    if await change_ahead(view.cluster.registry, view.writer.record):
+    if await change_ahead(view.cluster, view.writer.record):
         raise Recover
     if earlier:
         await later_versions.require_none(view, earlier)

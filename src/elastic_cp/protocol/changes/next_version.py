@@ -173,10 +173,12 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
         rows_by_day=write_steps.rows_by_day(kept, plan, written.replies),
         before=written.before,
         erased_in=dataset.version + 1 if erases else dataset.erased_in,
+        erased_at_turn=view.writer.record.turn if erases else dataset.erased_at_turn,
         erased_by=view.epoch.job if erases else dataset.erased_by,
     )
     if intent.repeats_erasures and dataset.is_unconfirmed:  # That version is still the restore's.
-        new = replace(new, restored_in=dataset.version + 1)
+        since = dataset.version + 1 - dataset.restored_in
+        new = replace(new, restored_in=dataset.version + 1, restored_past=dataset.restored_past + since)
     days = plan.first_day, last_usual_day(new.rows_by_day, plan.today)
     counted = unstored.after(dataset.unstored, read.counts, *days, has_reread=bool(plan.again))
     refiles = dropped_days.refiles(dataset, columns)

@@ -81,7 +81,7 @@ class DatasetState(msgspec.Struct, frozen=True, kw_only=True):
     jobs_before_erasure: tuple[str, ...] = ()
     """They and their exported results may have one. `traces.py` says why."""
     restored_in: int | None = None
-    """The version that a backup brought back, undoing any later erasure. None after the next erasure."""
+    """The version that a backup brought back, undoing any later erasure. None once it is reopened."""
     keeps_files: bool = False
     confirmed: bool = True
     """False while no coordinator has checked the copies, and whether erasures are complete."""
@@ -126,6 +126,6 @@ def state_of(
         moving=moving,
         erasure=erasure,
         jobs_before_erasure=tuple(job.id for job in traces.to_delete(record, jobs)),
-        restored_in=record.restored_in if record.is_unconfirmed else None,
+        restored_in=record.went_back_to,
         keeps_files=record.keeps_files,
     )

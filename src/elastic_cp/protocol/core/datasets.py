@@ -256,7 +256,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     erased_in: int = 0
     """The version that the latest erasure made."""
     erased_by: str = ""
-    """Its job."""
+    erased_at_turn: int = 0
+    """Its job, and that job's place among the submissions."""
     erased_rows: ErasedRows = NONE_ERASED
     cleared_in: int = 0
     """The latest that has retired a tombstoned file."""
@@ -265,7 +266,9 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     unpurged: tuple[str, ...] = ()
     """The latest erasure or deletion whose files the record has let go, and the nodes that may have some."""
     restored_in: int = 0
-    """The version that a backup last brought back."""
+    """The version that a backup last brought back, or that the repeat of its erasures has made."""
+    restored_past: int = 0
+    """By how many versions that is past the backup's."""
     era: int = 0
     """Rises when the operator has erasures undone. The receipts of earlier eras are void."""
     reopened_in: int = 0
@@ -299,6 +302,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_unconfirmed(self) -> bool:
         """Whether it has been restored, with no word since. An erasure is none, since more may be due."""
         return self.restored_in >= max(1, self.reopened_in)
+
+    @property
+    def went_back_to(self) -> int | None:
+        """The backup's version, while it is unconfirmed."""
+        return self.restored_in - self.restored_past if self.is_unconfirmed else None
 
     @property
     def has_tombstoned_rows(self) -> bool:
@@ -418,7 +426,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         """After the ledger has gone back to this record. A deleted dataset has no version to go back to."""
         version = self.version if self.exists else self.restored_in
         is_noted = self.restored_in == version and not self.keeps_files
-        return self if is_noted else replace(self, restored_in=version, keeps_files=False)
+        return self if is_noted else replace(self, restored_in=version, restored_past=0, keeps_files=False)
 
     def emptied(self, *, keeps_erasures: bool = False) -> "DatasetRecord":
         """What is left of a deleted dataset. With the salt, the next of its name can read its receipts."""

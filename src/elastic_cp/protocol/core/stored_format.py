@@ -24,9 +24,9 @@ FRAME_BYTES = 4 << 20
 LAST_STEP = 10**10 - 1
 
 
-def pack(value: object) -> Array:
+def pack(value: object, number: int = FORMAT) -> Array:
     plain, compressor = codec.buffers(value, compact=True), pa.Codec("zstd", 1)
-    packed = [HEADER.pack(MAGIC, FORMAT, sum(map(len, plain)))]
+    packed = [HEADER.pack(MAGIC, number, sum(map(len, plain)))]
     for part in plain:
         packed += (
             compressor.compress(part[at : at + FRAME_BYTES]) for at in range(0, len(part), FRAME_BYTES)

@@ -18,6 +18,8 @@ from elastic_cp.protocol.core.records import JobRecord, Spec
 
 SIFTED_NOTE = "sifted"
 """In a fit's notes: the version whose erased labels its warm start and its lists are without."""
+ERASURE_NOTE = "after_erasure"
+"""There too: the latest erasure of what it first read. A restore gives a version's number to another."""
 
 
 def changes_of(name: str, jobs: Collection[JobRecord]) -> list[JobRecord]:
@@ -43,6 +45,8 @@ def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRe
     """The jobs that may hold one until they are deleted."""
 
     def may_hold_one(job: JobRecord, spec: Spec) -> bool:
+        if dataset.erased_in and spec.notes.get(ERASURE_NOTE, dataset.erased_by) != dataset.erased_by:
+            return True
         read = job.layout.dataset if job.layout else job.pin if job.ended else None
         return _oldest_held(job, spec, read.version if read else dataset.erased_in) < dataset.erased_in
 
@@ -56,9 +60,10 @@ def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRe
     ]
 
 
-def having_read(job: JobRecord, spec: Spec, version: int) -> Spec:
+def having_read(job: JobRecord, spec: Spec, dataset: DatasetRecord) -> Spec:
     """What a fit has had from that version stays in its lists and events, though it begins again."""
-    return replace(spec, notes=spec.notes | {SIFTED_NOTE: str(_oldest_held(job, spec, version))})
+    notes = {ERASURE_NOTE: dataset.erased_by} | spec.notes
+    return replace(spec, notes=notes | {SIFTED_NOTE: str(_oldest_held(job, spec, dataset.version))})
 
 
 def _oldest_held(job: JobRecord, spec: Spec, version: int) -> int:
@@ -73,6 +78,9 @@ def _before_the_erasure(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> 
     if not dataset.erased_in:
         return []
     changes = changes_of(dataset.name, jobs)
+    if dataset.erased_at_turn:
+        return [job for job in changes if job.turn < dataset.erased_at_turn]
+    # An earlier release has made it.
     known = {each.job for each in dataset.changes if each.version == dataset.erased_in}
     for job in (job for job in changes if job.spec and not job.spec.inputs):
         if job.changed and job.changed.version >= dataset.erased_in:

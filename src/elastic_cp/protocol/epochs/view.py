@@ -86,6 +86,10 @@ class Hindrance(Stall):
         """Returns when there is cause to try again early."""
 
 
+class NoRoom(Hindrance):
+    """The disks are large enough for the job, but too full."""
+
+
 class TooLarge(InputError):
     """A refusal that has only sizes. The ledger takes it as it is, since the disks may be full."""
 
@@ -111,6 +115,9 @@ class Cluster:
     term: int
     learn: Callable[[JobRecord], None]
     allocation: Allocation
+    holds_back: Callable[[str], bool]
+    is_ready_for: Callable[[str], Awaitable[bool]]
+    """Both take a job, as in `jobs/erasing_again.py`."""
     last_copies: LastCopies = field(default_factory=LastCopies)
     counting_until: dict[str, float] = field(default_factory=dict)
     """By node, when it should have counted the cells that jobs have asked of it."""

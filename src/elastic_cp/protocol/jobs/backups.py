@@ -101,9 +101,9 @@ class Backups:
         record = catalog.datasets[name]
         marked = {node for node, each in listings.items() if f"{record.id}/{RESTORED}" in each}
         is_news = any(node.id not in record.marked for node in marked)
-        if (
-            is_news and not _is_vouched_for(record, listings, marked, keeps_files=catalog.keeps_files)
-        ) or self._is_nowhere(listed, listings):
+        if (is_news and not self._is_vouched_for(record, listings, marked)) or self._is_nowhere(
+            listed, listings
+        ):
             known = tuple(sorted(self._members.nodes))
             await catalog.restore_tokens()
             await catalog.update_files_kept(FilesKept.restored)
@@ -161,6 +161,27 @@ class Backups:
     def _are_all(self, listings: Listings) -> bool:
         return saved_records.are_all(listings, self._members)
 
+    def _is_vouched_for(self, record: DatasetRecord, listings: Listings, marked: set[Member]) -> bool:
+        """Whether only some machines were restored, and the ledger has kept its newest log.
+
+        A ledger host may have been down for long, so only a majority of them can vouch for one that was
+        restored. A saved record tells a disk that was kept from an empty one, which gets none before the
+        marks are judged. If the only host that runs nodes was restored, others may run none. Then any sign of
+        a backup's log decides: it still keeps files for that backup, or a disk has files of a later claim.
+        """
+        hosts = {node.machine for node in self._members.known() if node.on_ledger_host}
+        restored = hosts & {node.machine for node in marked}
+        kept = hosts & {node.machine for node in listings} - restored
+        has_sign = self._catalog.keeps_files or any(
+            record.has_yet_to_reach(path) for each in listings.values() for path in each
+        )
+        is_outvoted = restored and 2 * len(kept) <= len(hosts) and (len(hosts) > 1 or has_sign)
+        if is_outvoted or _has_later_copy(record, listings):
+            return False
+        holders = [node for node, names in saved_records.copies_in(record, listings).items() if names]
+        others = [node for node in holders if node not in marked]
+        return any(node.on_ledger_host or 2 * len(others) >= len(holders) for node in others)
+
     def _is_nowhere(self, record: DatasetRecord, listings: Listings) -> bool:
         """If only the log's backup came after a dataset's first add, a restore has no folder to mark."""
         folders = {path for each in listings.values() for path in each} - {f"{record.id}/{KEPT}"}
@@ -170,24 +191,3 @@ class Backups:
 def _has_later_copy(record: DatasetRecord, listings: Listings) -> bool:
     names = (name for own in saved_records.copies_in(record, listings).values() for name in own)
     return any(saved_records.version_in(name) > record.version for name in names)
-
-
-def _is_vouched_for(
-    record: DatasetRecord, listings: Listings, marked: set[Member], *, keeps_files: bool
-) -> bool:
-    """Whether only some machines were restored. Any ledger host that was not has kept the newest log.
-
-    A saved record tells such a disk from an empty one, which gets none before the marks are judged.
-    If all ledger hosts that run nodes were restored, others may run none. Then any sign of a backup's log
-    decides: it still keeps files for that backup, or a disk has files of a claim that it has not reached.
-    """
-    hosts = {node.machine for node in listings if node.on_ledger_host}
-    may_all_be_restored = hosts and hosts <= {node.machine for node in marked}
-    has_sign = keeps_files or any(
-        record.has_yet_to_reach(path) for each in listings.values() for path in each
-    )
-    if _has_later_copy(record, listings) or (may_all_be_restored and has_sign):
-        return False
-    holders = [node for node, names in saved_records.copies_in(record, listings).items() if names]
-    others = [node for node in holders if node not in marked]
-    return any(node.on_ledger_host or 2 * len(others) >= len(holders) for node in others)

@@ -166,9 +166,9 @@ class Coordinator:
             self._failure = reason
             if self._claim.is_under_way:  # Or another job could take its turn while the ledger is read.
                 self._cluster.allocation.join(self._claim)
-            if await claims.change_ahead(self._cluster.registry, writer.record):
+            if await claims.change_ahead(self._cluster, writer.record):
                 self._cluster.allocation.leave(self._claim)
-                await claims.await_turn(self._cluster.registry, writer)
+                await claims.await_turn(self._cluster, writer)
             self._cluster.allocation.join(self._claim)
             try:
                 await self._turn.take_first()
@@ -270,6 +270,8 @@ class Coordinator:
         self._claim.sources = attempt.inputs.sources if attempt.inputs else self._claim.sources
 
     async def _open(self, share: Share) -> Attempt:
+        if not await self._cluster.is_ready_for(self._writer.record.id):
+            raise Superseded  # The leader has it wait, and then gives it another coordinator.
         self._began_at = now()
         view = View(self._cluster, self._writer, self._turn.blind, self._turn.with_readers(share))
         self._attempt = attempt = Attempt(view, self._refresh)
@@ -297,7 +299,7 @@ class Coordinator:
         """Lets other jobs have the cluster until it is worth trying again. Returns the reason."""
         assert self._attempt is not None
         view, self._attempt = self._attempt.view, None
-        if self._turn.widen(view) or await failures.fail_change_without_room(view, str(stall)):
+        if self._turn.widen(view) or await failures.fail_change_without_room(view, stall):
             return None
         await self._writer.set_state("stalled", str(stall), stall.quote)
         self._cluster.allocation.step_aside(self._claim)
@@ -353,7 +355,7 @@ class Coordinator:
         await self._writer.set_state("stalled", reason)
         room = await fallbacks.measure(view.down, self._cluster.members)
         if not view.turn_to(room):
-            if await failures.fail_change_without_room(view, reason):
+            if await failures.fail_change_without_room(view, Hindrance(reason)):
                 return None
             return await self._stall(Hindrance(reason), fallbacks.on_two_machines(room))
         self._stalls.note(reason, fallbacks.on_two_machines(room))

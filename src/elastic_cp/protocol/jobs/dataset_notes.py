@@ -35,4 +35,5 @@ def of(
     if record.is_as_restored and not record.exists:
         yield f"the restored backup has no dataset {record.name}; if it should exist, add its files again"
     if record.exists and record.is_unconfirmed:
-        yield f"dataset {record.name} has gone back to version {record.restored_in}; repeat any later changes"
+        version = record.went_back_to
+        yield f"dataset {record.name} has gone back to version {version}; repeat any later changes"

@@ -6,6 +6,7 @@ See journal/bugs/a-restore-brings-back-erased-riders.md.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -37,7 +38,8 @@ class ErasingAgain:
         self._lacks: dict[str, tuple[bytes, undone.Undone]] = {}
         """By dataset, with its salt."""
         self._seen_on_all: set[str] = set()
-        self._awaits_sweep: dict[str, bool] = {}
+        self._marks: dict[str, dict[str, bool]] = defaultdict(dict)
+        """By dataset, the nodes that have shown the mark of a restore, and whether a sweep has judged it."""
         self._glances: dict[str, tuple[int, asyncio.Task[None]]] = {}
         """With the generation of the membership."""
 
@@ -74,14 +76,25 @@ class ErasingAgain:
         name = record.change.dataset if record.change and not record.ended else None
         return name if name in self._catalog.datasets else None
 
-    def note_sweep(self, name: str) -> None:
-        self._awaits_sweep[name] = False
+    def note_sweep(self, name: str, listings: Listings) -> None:
+        self._marks[name] |= dict.fromkeys((node.id for node in listings), True)
+
+    def _awaits_sweep(self, name: str) -> bool:
+        return not all(self._marks[name].values())
+
+    def holds_back(self, job: str) -> bool:
+        """Whether it waits for a change of its dataset, and so must not keep that change waiting."""
+        return (name := self._opened_by(job)) is not None and self.why_unready(name) is not None
+
+    async def is_ready_for(self, job: str) -> bool:
+        """It is asked before each epoch, since the machines that show a restore may start late."""
+        if (name := self._opened_by(job) or self._changed_by(job)) is None:
+            return True
+        await self._glance_when_settled(name)
+        return not (self._awaits_sweep(name) or self.holds_back(job))
 
     async def until_ready_for(self, job: str) -> None:
-        while (name := self._opened_by(job) or self._changed_by(job)) is not None:
-            await self._glance_when_settled(name)
-            if not (self._awaits_sweep.get(name) or (self._opened_by(job) and self.why_unready(name))):
-                return
+        while not await self.is_ready_for(job):
             await self._catalog.changed.wait(GLANCE_S)
 
     async def verdict(self, name: str) -> str:
@@ -89,7 +102,7 @@ class ErasingAgain:
         if name not in self._catalog.datasets:
             return ""
         await self._glance_when_settled(name)
-        if (why := self.why_unready(name)) or not self._awaits_sweep.get(name):
+        if (why := self.why_unready(name)) or not self._awaits_sweep(name):
             return why or ""
         return f"dataset {name} is not read until its restore has been checked; see `elastic-cp status`"
 
@@ -114,8 +127,8 @@ class ErasingAgain:
             )
             if len(listings) < len(self._members.alive()) and (has_sign or not listings):
                 listings = await saved_records.list_disks(self._down(), self._members, record.id)
-            if any(f"{record.id}/{RESTORED}" in own for own in listings.values()):
-                self._awaits_sweep.setdefault(name, True)
+            for node in (node for node, own in listings.items() if f"{record.id}/{RESTORED}" in own):
+                self._marks[name].setdefault(node.id, False)
             await self._catalog.scan()
             await self.look(self._catalog.datasets[name], listings)
 

@@ -13,16 +13,23 @@ from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.refusals import encodable
 from elastic_cp.protocol.epochs.view import (
     JobWriter,
+    NoRoom,
+    Stall,
     View,
 )
 from elastic_cp.protocol.train import ranks
 
 
-async def fail_change_without_room(view: View, reason: str) -> bool:
-    """For its files or its spills. It would hold up every later change, also a drop that makes room."""
-    if not (view.spec.change and os.strerror(errno.ENOSPC) in reason):
+async def fail_change_without_room(view: View, stall: Stall) -> bool:
+    """It would hold up every later change, also a drop that makes room.
+
+    A refresh is a change until its fit is loaded. Its add is then committed whatever the fit meets.
+    """
+    change, uncommitted = view.writer.record.change, view.writer.uncommitted
+    lacks_room = isinstance(stall, NoRoom) or os.strerror(errno.ENOSPC) in str(stall)
+    if not (change and lacks_room) or (uncommitted and uncommitted.loaded.is_set()):
         return False
-    await fail(view.writer, claims.without_room(view.spec.change, reason))
+    await fail(view.writer, claims.without_room(change, str(stall)))
     return True
 
 

@@ -197,7 +197,7 @@ class Purging:
     ) -> set[str]:
         """Returns the files to spare. An erasure would sweep a later version that may yet be taken up."""
         found = await self._erasing.look(record, listings)
-        self._erasing.note_sweep(record.name)
+        self._erasing.note_sweep(record.name, listings)
         if (
             found.erased
             and self._is_decided(record, listings)

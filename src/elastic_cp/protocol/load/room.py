@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.core import bounds, placement
 from elastic_cp.protocol.core.records import KEPT_VERSIONS, Layout, Manifest
 from elastic_cp.protocol.epochs.messages import Opened
-from elastic_cp.protocol.epochs.view import Hindrance, TooLarge, View
+from elastic_cp.protocol.epochs.view import Hindrance, NoRoom, TooLarge, View
 from elastic_cp.protocol.load import block_placement
 from elastic_cp.protocol.load.block_placement import host_memory
 from elastic_cp.tensor.layout import needs
@@ -138,7 +138,7 @@ def _require_room_for_spills(view: View, by_block: Sequence[needs.Memory], is_lo
         if wanted > (size := max(disks[host].disk_bytes, free)):
             _refuse(view, f"{need}, which holds {_amount(size, math.floor)}")
         if wanted > free and not is_begun:
-            raise Hindrance(f"{need}, which does not have that much free")
+            raise NoRoom(f"{need}, which does not have that much free")
 
 
 def check_room(
@@ -165,7 +165,7 @@ def check_room(
     wanted = _require_disks(view, sum(earlier) + _at_once(view) * largest, by_block if entries else ())
     if 0 < _room(view, lambda opened: opened.free_bytes) < wanted:
         # Disks with nothing left refuse the first file, and say why.
-        raise Hindrance(
+        raise NoRoom(
             f"files cannot be saved on two machines ({_need(wanted)}, and no two have that much free)"
         )
 

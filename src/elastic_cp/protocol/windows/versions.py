@@ -166,7 +166,7 @@ async def pinned(view: View) -> Inputs:
     found, options = await view.cluster.host.threads.compute(
         lambda: window_of(name, dataset, as_said(view), is_fit=view.spec.assigns is None, absent=absent)
     )
-    view.spec = traces.having_read(writer.record, view.spec, dataset.version)
+    view.spec = traces.having_read(writer.record, view.spec, dataset)
     await complete_options(view, options, dataset.options)
     share = await size_estimate.kept_share(view, dataset, found, lambda: located(view, found))
     read = found.dataset and replace(found.dataset, epoch=pin.epoch)

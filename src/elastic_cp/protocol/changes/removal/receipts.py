@@ -43,6 +43,8 @@ T = TypeVar("T")
 SENT_AT_ONCE = 16
 LEAST_COPIES, BYTES_OF_COPIES = 5, 64 << 20
 STUB = "stub"
+FORMAT = 4
+"""The first that had receipts. A restore carries them to whichever release made the backup."""
 _NAME = re.compile(f"(([0-9]+)-([0-9]+)-([0-9a-f]+)-([0-9a-f]+))-([0-9a-f]+|{STUB})")
 
 
@@ -84,7 +86,7 @@ class MakeReceipt(Request[str], frozen=True):
 
 async def make(host: Host, store: Store, request: MakeReceipt) -> str:
     erased = (await store.load(request.notes, Notes, insist=False)).erased
-    data = await host.threads.compute(lambda: stored_format.pack(Receipt(erased, request.unlisted)))
+    data = await host.threads.compute(lambda: stored_format.pack(Receipt(erased, request.unlisted), FORMAT))
     name = request.stem.name(f"{(checksum := stored_format.checksum(data)):x}")
     await store.put(Put(request.incarnation, f"{request.folder}/{name}", checksum, data))
     return name

@@ -1,4 +1,4 @@
-"""`--allow-overlap` holds for the command that gives it."""
+"""The options of commands that read more input for a result."""
 
 import shutil
 
@@ -39,3 +39,18 @@ def test_later_commands_refuse_a_copied_file_until_they_are_told_themselves(clus
         tmp_path / "sums.parquet",
     )
     assert sum(pq.read_table(tmp_path / "sums.parquet")["observed"].to_pylist()) == 2 * len(taps(1))
+
+
+def test_a_score_that_needs_a_second_fit_reads_its_lists_once(cluster):
+    modes = ["card", "station", "tapped_at:hour-of-week"]
+    result, later = elastic_cp.fit(taps(0), 2, modes=modes, cluster=cluster), taps(1)
+    cards, middle = (
+        later["card"].unique().to_pylist()[::2],
+        later["tapped_at"].sort()[len(later) // 2].as_py(),
+    )
+    options = {"closed": [middle.date()], "cluster": cluster}
+    totals = [
+        elastic_cp.score(result, later, leave_out={"card": own}, **options).total
+        for own in (cards, iter(cards))
+    ]
+    assert totals[0] == totals[1] < len(later)

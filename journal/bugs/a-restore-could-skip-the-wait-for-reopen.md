@@ -1,0 +1,13 @@
+# After some restores, a fit read the dataset without `dataset reopen`
+
+**Found** by model-run tests of 94699a4e: case operator-4, and two later finds. Each fit had a rider who had been erased since the backup.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A local copy was tried out, and later restored. | Only the backup script made the marks, and the copy's first start used them up. | The restore script makes them too. |
+| A fit was submitted while only machines without a backup were up. | The leader asked once, before the job's first epoch. It also took one sweep to have judged all marks. | It asks before each epoch, once its nodes are chosen, and notes by node which marks a sweep has judged. |
+| Two of three ledger hosts were restored, and the third had been down since the backup. | Any host without a mark vouched for the ledger. | Only a majority of the hosts can. |
+
+**The cost.** If most hosts are restored or away, datasets wait for `reopen` even where the newest log has survived.
+
+**Tests.** `tests/simulation/test_turns.py`, and `test_the_copy_of_a_local_cluster_says_that_it_lacks_later_erasures`
