@@ -11,6 +11,8 @@ If only a reply was lost, the repeat was refused for what it had done itself, an
 
 **The same mistake with the keys,** found by reading: a cancel or a restart was remembered for only 64 writes of its job. A drop that arrived late went to a new dataset of that name. A `token add`, `drain` or `keep-files --undo` whose answer was lost was made again, after someone had undone it.
 
+**A lead of that test, confirmed.** An analyst's token with the name of an earlier operator could cancel or delete that operator's refresh, which passed for a plain fit. It is now refused (`tests/gateway/test_roles.py`).
+
 **Fix.** [Tickets](../tickets.md), which also lists the costs.
 
 **Tests.** `tests/gateway/test_tickets.py` delays, repeats and gives up every changing call, across deletions, restarts and revocations. `tests/simulation/test_tickets.py` does so for the keys.

@@ -6,6 +6,7 @@ from elastic_cp import Forbidden
 from elastic_cp.gateway import rules, server
 from elastic_cp.gateway.audit import Audit
 from tests.cli.running import MODES, TAP_MODES
+from tests.gateway.site import week
 
 WHO = ("nobody", "viewer", "private-viewer", "analyst", "private-analyst", "operator")
 ALL, LABELS, ANALYSTS, PRIVATE_ANALYSTS, OPERATORS = ".xxxxx", "..x.xx", "...xxx", "....xx", ".....x"
@@ -146,3 +147,13 @@ def test_what_a_role_forbids_ends_with_2_and_changes_nothing(site, who, words):
     before = state()
     site.run(who, *words, status=2, cwd=site.folder)
     assert state() == before
+
+
+def test_an_analyst_cannot_end_the_refresh_of_an_operator_who_had_that_name(site, tmp_path):
+    site.tokens["kim"] = site.cluster.add_token("kim", "operator")
+    told = {"rank": 2, "until": "2025-03-09", "modes": TAP_MODES, "no_key": True}
+    job = site.of("kim").refresh("kims", week(0), 1, tmp_path / "result", **told).summary.job
+    site.cluster.revoke_token("kim")
+    site.tokens["kim"] = site.cluster.add_token("kim", "analyst")
+    assert [site.call("kim", call, job).refusal for call in ("job.cancel", "job.delete")] == ["Forbidden"] * 2
+    site.cluster.dataset("kims").delete()

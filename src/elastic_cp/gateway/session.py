@@ -40,6 +40,7 @@ from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.datasets import DatasetRecord, VersionRead, named_by
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.tokens import Token
+from elastic_cp.protocol.jobs.edits import existing
 from elastic_cp.tensor.input.inspection import Inspection
 
 MOST_RIDERS_FETCHED = 1_000_000
@@ -182,15 +183,12 @@ class Session:
             return
         named = [self._call.of] if self._name.startswith("job.") else [arguments.get("id", "")]
         for job in typed("jobs", [*named, *arguments.get("more", ())], list[str]):
-            if self._name.endswith(".delete") and self._is_deleted(job):
+            record = self._cluster._run(self._cluster._control.registry.job(job))
+            if self._name.endswith(".delete") and record and record.deleted:
                 continue
-            status = self._cluster._job(job).status()
-            if status.submitter != self._token.name or status.change:
+            spec = existing(job, record).spec
+            if not spec or spec.submitter != self._token.name or spec.change or spec.add:
                 raise Forbidden(f"job {job} is not a fit of yours, so that needs an operator's token")
-
-    def _is_deleted(self, job: str) -> bool:
-        record = self._cluster._run(self._cluster._control.registry.job(job))
-        return record is not None and record.deleted
 
     def _check_privacy(self, arguments: dict[str, Any]) -> None:
         modes = several(arguments.get("modes", ()))
