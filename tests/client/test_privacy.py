@@ -97,7 +97,12 @@ def test_the_dates_of_a_hidden_mode_are_not_given_as_the_period(tmp_path, dated_
 
 
 def test_an_address_is_a_long_number():
-    assert all(map(has_long_number, ["2001:db8::1:a", "[fe80::1]", "ab:cd:ef:1a:2b:3c", "AB-CD-EF-1A-2B-3C"]))
+    assert all(
+        map(
+            has_long_number,
+            ["2001:db8::1:a", "[fe80::1]", "10.0.0.5", "ab:cd:ef:1a:2b:3c", "AB-CD-EF-1A-2B-3C"],
+        )
+    )
     assert not any(
         map(has_long_number, ["de:081:61", "Bank::East", "08:15", "Cafe: Bede", "A-B-C", "1001 → 1002"])
     )

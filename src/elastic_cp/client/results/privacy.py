@@ -24,9 +24,9 @@ from elastic_cp.tensor.labelling.users import MOST_LABELS
 
 MOST_DIGITS = len(str(MOST_LABELS))
 """Enough to number any mode whose riders are counted."""
-_ADDRESS = re.compile(
-    r"(?i)(?<![^\W_])(?:[\da-f]{1,4}::(?:[\da-f]{1,4}(?![^\W_])|$)|(?:[\da-f]{1,4}[:-]){5})"
-)
+_HEX, _END = r"[\da-f]{1,4}", r"(?![^\W_])"
+_ADDRESS = re.compile(rf"(?i)(?<![^\W_])(?:{_HEX}::(?:{_HEX})?{_END}|(?:{_HEX}[:-]){{5}}|\d+(?:\.\d+){{3}})")
+"""Of IPv6, of hardware, or of IPv4."""
 
 
 def is_public(
@@ -44,7 +44,7 @@ def is_public(
 
 
 def has_long_number(label: str) -> bool:
-    """Only a letter or a pair's arrow ends a number. A device's address has letters within."""
+    """Only a letter or a pair's arrow ends a number. A device's address counts as one."""
     runs = (run for _, run in itertools.groupby(label.replace(ARROW, "to"), str.isalpha))
     return any(sum(map(str.isdigit, run)) > MOST_DIGITS for run in runs) or bool(_ADDRESS.search(label))
 
