@@ -18,7 +18,6 @@ import pyarrow as pa
 
 from elastic_cp.client.results.names import ModeNames
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, named_weekdays
-from elastic_cp.tensor.labelling.forms import ARROW
 from elastic_cp.tensor.labelling.shown import CLOCKS, PUBLIC_TIMES, plain_name
 from elastic_cp.tensor.labelling.users import MOST_LABELS
 
@@ -45,7 +44,7 @@ def is_public(
 
 def has_long_number(label: str) -> bool:
     """Only a letter or a pair's arrow ends a number. A device's address counts as one."""
-    runs = (run for _, run in itertools.groupby(label.replace(ARROW, "to"), str.isalpha))
+    runs = (run for _, run in itertools.groupby(label.replace("→", "to"), str.isalpha))
     return any(sum(map(str.isdigit, run)) > MOST_DIGITS for run in runs) or bool(_ADDRESS.search(label))
 
 
