@@ -22,6 +22,8 @@ None of the first four was built. They were rejected by reasoning.
 
 ## The design
 
+The end of a fit has changed since: [a closing step](closing-the-center.md) needs every block's own counts.
+
 The center is the sum of every block's latest counts. So the counts of a lost block are the center less the survivors', which one sum over the survivors gives. The node that takes the block over inherits them, and proposes its changes from there, as any late block does.
 
 - A worker's replica and its period run on when the epoch ends. The next epoch takes the result as the block's next exchange, if the step that it resumes from names the same last exchange.

@@ -53,7 +53,7 @@ No fault was found in `handover.py`. The last entry is committed only while a ma
 
 ## Changes by this reader, which need another's check
 
-The new rule that the center holds each block's counts once failed by chance, in one of three runs of a test with three kills. Two blocks that were lost together had shared their counts by their sizes, with an error of 97 in 36,053, and only one had exchanged since. That is the design, and the fit cannot converge meanwhile. Until every block has exchanged in such an epoch, the rule now allows half a block's share, which still catches a block that is doubled or left out. From then on it allows a thousandth, as before.
+The new rule that the center holds each block's counts once failed by chance, in one of three runs of a test with three kills. Two blocks that were lost together had shared their counts by their sizes, with an error of 97 in 36,053, and only one had exchanged since. That is the design, and the fit cannot converge meanwhile. Until every block has exchanged in such an epoch, the rule now allows half a block's share, which still catches a block that is doubled or left out. From then on it allows a thousandth, as before. That allowance [has since been withdrawn](closing-the-center.md#the-fault-checker).
 
 The rule that a failure disturbs only the jobs that used the machine failed once in six runs. A worker was killed in the 20 ms in which a planned epoch opened its nodes, so the record did not count its machine as used. Until an epoch's first work, the machines of the epoch before now count too, since its workers train on there.
 

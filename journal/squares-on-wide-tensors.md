@@ -18,7 +18,9 @@ Exact steps tell every slice's loss in passing. So the estimate now has at least
 At 30 million, the command then converged in 125 exchanges and 54 s. Before, it was stopped after 334 and 150 s, at a fit 5% lower. With that floor it took 177, from another start, so the stopping rule was left alone. It is still a long fit: the whole is flat
 after 70 passes, while single groups go on moving. Under `huber`, watching every slice took 161 exchanges against 153, and would keep a drawn cell for every entry. So it still watches a sample.
 
-## A wrong "converged", which is not mended
+## A wrong "converged"
+
+Such fits [now end as `stopped`](bugs/two-kinds-of-rest-passed-for-convergence.md).
 
 On `three-large` at 6 million, one of three seeds said "converged", and the audit then gained 36% on a 512th, where 25% is allowed. It does the same with the sample, so we took it for a saddle. More seeds, at 459a542b:
 
@@ -58,7 +60,7 @@ The gain is then mostly one user's: 32, where the mean 512th has gained 13 on th
 
 The last three rows start from the same searches as the fits without them. Six right fits prove little against a fault of one in 24.
 
-A sound fix would bound the components, which changes what `gaussian` minimises. Or it would run the audit before it says "converged", which adds 200 passes to a fit of about 80. Neither is small, so the source is unchanged.
+A sound fix would bound the components, which changes what `gaussian` minimises. Or it would run the audit before it says "converged", which adds 200 passes to a fit of about 80. Neither is small, and neither was built.
 
 ### Swamps also make a fit's length uneven
 

@@ -13,7 +13,7 @@ counted its travel, and so took it for a flat round. The job ended at 1.05 times
 1% is allowed. On a steady pace the error reaches a fifth. Such a round now counts only the travel of the blocks whose gain it has. To begin the window again would also
 be right, but a fit would then need several calm rounds between two failures. The test is in `test_lost_blocks.py`, and failed before.
 
-**Open: [a gathering step can keep a guess in the center](bugs/a-gathering-step-keeps-a-guess.md),** if two blocks are lost together just as a fit converges. The total was 0.14% off, and the reported fit was right.
+**Since fixed: [a gathering step can keep a guess in the center](bugs/a-gathering-step-keeps-a-guess.md),** if two blocks are lost together just as a fit converges. The total was 0.14% off, and the reported fit was right.
 
 **The simulator's checker blamed a right stall.** Seed 200813204 of `--datasets` damaged both copies of a job's lists, on two machines, and its export stalled.
 The checker excused that only for lost shards and labels. It now counts the lists too, as it did for a stalled job.

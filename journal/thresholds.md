@@ -168,7 +168,7 @@ In a dense table of large counts, the null model may leave less than 0.005 of lo
 The loss is then nearly a weighted sum of squares. So a trial is non-negative alternating least squares, private rows take Newton steps, and the gauge is in float64.
 
 - That holds under `poisson`, `negative-binomial`, `beta`, `gamma` and `rayleigh`, each with its own weights, and with a ridge.
-- Where a grid shares the slices among blocks, their rows start from the mean of the blocks' own optima, and a fit can end up to about 1% short.
+- Where a grid shares the slices among blocks, their rows start from the mean of the blocks' own optima, and a fit can end up to about 1% short. So it ends as `stopped`.
 - Beside giant slices the gauge is in float64 too. If they hold over about ten million times the others' counts, or hubs about 3,000 times (800 if they are in two modes), a fit can rest far short, so it ends as `stopped`.
 
 ### Training

@@ -1,6 +1,7 @@
 # A gathering step can keep a guess in the center
 
-Status: open. It was seen once, and its cause was read from the record.
+Status: fixed.
+Cases: core-3, core-k6
 
 **Found** at `6bf539da` by this run, which broke "P2 the center holds each block's counts once" with 1.0014 of the total, where 1.001 is allowed:
 
@@ -22,5 +23,8 @@ Real processes do not repeat their timing, so the seed is unlikely to show it ag
 **What it costs.** The final shared rows are off by the error of that guess, here 50 of 36,047 counts in the total. No exchange counted twice. The reported fit is that of the saved version. Further passes gained
 under 0.1% on each of the 11 fits that the run audited.
 
-**A remedy, not tried.** In a gathering step, drop the periods of all heirs unless all have finished. Or go back to training if a guess remains after it. Either way the checker must not take an
-empty proposal for the end of a guess.
+**It was worse than that.** A model-run test of 94699a4e needed only one lost machine with two blocks. With 1.5 s of lost packets a station was 4 to 5% off in a "converged" fit (core-k6). Under `--time-limit` nothing asked `LostBlocks` at all, and a station was 22 to 31% short (core-3).
+
+**Fix.** [A closing step](../closing-the-center.md) builds the final shared rows from every block's own counts, and no version is saved from a guess. A new worker's first period is a whole pass at full weight, since a short one had left most of the guess in place. `heard` no longer counts a gathering step. In core-k6 the worst station is now 0.1% off, and in core-3 0.2%.
+
+**Tests.** `test_a_time_limit_does_not_end_a_fit_on_a_guess` and the lost nodes in `tests/simulation/test_faulted_against_clean.py`, and two rules of the fault checker.
