@@ -8,6 +8,7 @@ from elastic_cp.model.exchange import Plan, Rule, Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import removal_costs
 from elastic_cp.model.solvers import squares as steps
+from elastic_cp.model.training.replica import refit_private
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import boxes, fitted, full, partitioned, planted
 
@@ -169,3 +170,14 @@ def test_components_that_cancel_each_other_rest_without_converging(ridge, verdic
     tensor = Partitioned(cells, random.integers(1, 6, len(cells)).astype(float), shape, (2, 1, 1))
     job = Job(tensor, Settings(rank=8, loss="gaussian", ridge=ridge, seed=1), searchers=1).run(2000)
     assert job.verdict is verdict and job.exchanges < 2000
+
+
+@pytest.mark.parametrize("loss", ["gaussian", "poisson-log"])
+def test_rows_that_were_rebuilt_after_a_loss_still_get_their_last_refit(loss):
+    job = Job(
+        partitioned(planted(loss, (30, 8, 6), 2)[1], (1, 1, 1)), Settings(rank=2, loss=loss), searchers=0
+    )
+    (replica,), factors = job.replicas, job.read(0)
+    factors[0] = refit_private(job.problem, replica, factors, lambda: False)
+    last = Plan(barrier=True, refit=True, final=True, progress_estimate=False)
+    assert replica.train(last, factors, lambda: False)[1].entries == job.problem.totals.nnz

@@ -82,15 +82,13 @@ def test_other_methods_and_losses_end_as_without_faults(faults, grid, settings):
     assert_alike(real_fits.fit(grid, faults, **settings), clean(grid, **settings), 0.02)
 
 
-@pytest.mark.parametrize(
-    "settings", [{"loss": "poisson-log", "ridge": 0.01}, {"absent": "unknown"}, {}], ids=str
-)
+@pytest.mark.parametrize("settings", [{"absent": "unknown"}, {}], ids=str)
 def test_rows_that_are_lost_in_the_last_save_are_fitted_again(settings, monkeypatch):
     monkeypatch.setattr(versions, "FIRST_SAVE_AFTER_S", 1e6)
     monkeypatch.setattr(versions, "LONGEST_GAP_S", 1e6)
     faulted, wanted = (real_fits.fit((4, 1, 1), each, **settings) for each in (lost_in_the_last_save, None))
     assert faulted.record.state == "converged" and faulted.record.epoch > wanted.record.epoch
-    assert faulted.fit > 0.9995 * wanted.fit
+    assert faulted.fit > 0.9999 * wanted.fit
 
 
 @pytest.mark.parametrize("limit", [4.0, 5.0, 6.0])

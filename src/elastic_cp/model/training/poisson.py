@@ -183,7 +183,7 @@ class PoissonReplica:
         mode, starts, settings = self._block.slice_mode, self._block.starts, self._settings
         if plan.closes and self.counts and not self.held.is_inherited:
             whole = [Proposal(self.counts[n]) if n in self.counts else None for n in range(len(factors))]
-            return whole, Report(stride=0.0, mass=self._mass_of(whole), unsure=self.held.unsure * self._total)
+            return whole, Report(stride=0.0, mass=self._mass_of(whole), unsure=self._unsure_counts())
         if counts_afresh := plan.closes or self.held.is_inherited:  # Nothing of a guess may stay.
             plan, settings = replace(plan, share=1.0), replace(settings, period=None)
         anchor = self._anchor if plan.estimated else None
@@ -301,7 +301,7 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             progress_estimate=progress_estimate,
             mass=mass,
-            unsure=self.held.unsure * self._total,
+            unsure=self._unsure_counts() if plan.anew else 0.0,
             spread=spread,
             moved=moved,
         )
@@ -311,6 +311,15 @@ class PoissonReplica:
         if self._settings.method not in ("elastic", "sync") or plan.share < 1:
             return 1.0
         return 0.0 if passes % 1 == 0 else 1.0 if plan.mass else 1 / math.ceil(passes)
+
+    def _unsure_counts(self) -> float:
+        """Counted where the user's period may end anywhere in a pass, since the bound is then loose."""
+        most, margins = self.held.unsure * self._total, by_row(self._block, self._margins)
+        if not (most and self._settings.period and self._settings.method == "elastic"):
+            return most
+        shares = {mode: own_shares(self._block, self._margins, mode) for mode in self._shared_modes}
+        lacking = (own * margins[mode] - self.counts[mode].sum(axis=1) for mode, own in shares.items())
+        return min(most, max(float(np.maximum(each, 0).sum()) for each in lacking) + TINY)  # Never sure.
 
     def _check_labels(self, plan: Plan, factors: list[Array]) -> None:
         if plan.mass and not (
