@@ -7,10 +7,11 @@ journal/checking-a-fit-as-it-runs.md has the errors of clean fits, from which th
 import numpy as np
 
 from elastic_cp.model.block import Array
+from elastic_cp.model.kernel import entries_in_a_sum
 from elastic_cp.model.problem import Problem
 
 ROUNDING = 1e-3
-"""Of a total: the tensor's, a label's or a column's."""
+"""Of the tensor's total, and the least for a label's or a column's."""
 STRAY = 1e-4
 """Of all counts: what may be missing or on other labels besides, since the smallest rows have a floor."""
 DROPPED = 3e-5
@@ -27,13 +28,21 @@ def require_no_deficit(counts: Array, total: float, what: str) -> None:
         raise FailedCheck(f"{what} is {deficit:.6g} below zero, in a tensor of {total:.6g}")
 
 
-def require_labels(mode: int, fitted: Array, observed: Array, total: float, unsure: float) -> None:
+def rounding_of_counts(problem: Problem, busiest: float = 1.0) -> float:
+    """Of a label's, where the busiest label has this part of a block. Each term of a sum may be rounded."""
+    rows = sum(problem.shape) - problem.shape[problem.slice_mode]
+    return ROUNDING + min(entries_in_a_sum(rows), problem.totals.nnz) * min(busiest, 1) * 2.0**-24
+
+
+def require_labels(
+    mode: int, fitted: Array, observed: Array, total: float, unsure: float, rounding: float
+) -> None:
     """EM divides each count among the components, so whole passes leave every label its observed total.
 
     Up to `unsure` counts may be missing from their labels, and anything may stand in for those.
     """
     errors = observed - fitted if unsure else np.abs(observed - fitted)
-    if (astray := np.maximum(errors - ROUNDING * observed, 0).sum()) > STRAY * total + unsure:
+    if (astray := np.maximum(errors - rounding * observed, 0).sum()) > STRAY * total + unsure:
         raise FailedCheck(f"mode {mode} has {astray:.6g} of {total:.6g} counts on other labels")
 
 
@@ -46,5 +55,6 @@ def require_totals(problem: Problem, sums: Array, mass: Array) -> None:
         raise FailedCheck(f"the fitted total is {fitted:.6g}, and the observed one {total:.6g}")
     for mode in set(range(len(sums))) - {problem.slice_mode, *problem.fixed}:
         # By their counts, since a component that has died out has none to divide by.
-        if (error := np.abs(sums[mode] - 1) @ mass / mass.sum()) > ROUNDING and not problem.is_masked:
+        error = np.abs(sums[mode] - 1) @ mass / mass.sum()
+        if error > rounding_of_counts(problem) and not problem.is_masked:
             raise FailedCheck(f"the columns of mode {mode} miss a sum of 1 by {error:.3g}")

@@ -120,6 +120,11 @@ def most_lanes() -> int:
     return int(_library().poisson_most_lanes())
 
 
+def entries_in_a_sum(shared_rows: int) -> int:
+    """The most whose counts are added up in float32, before those are moved aside."""
+    return _SPILL_ENTRIES + 16 * shared_rows
+
+
 def column_sums(rows: Array, threads: int = 1) -> Array:
     """In float64."""
     if is_paged(rows):
@@ -213,7 +218,7 @@ class Kernel:
             unit=unit,
             threads=threads,
             buffered=_BUFFER_FLOATS // width // 16 * 16,
-            spill_entries=_SPILL_ENTRIES + 16 * sum(sizes),
+            spill_entries=entries_in_a_sum(sum(sizes)),
             row_floor=ROW_FLOOR,
             row_scale=math.prod(map(math.sqrt, sizes)),
             slices=len(block.starts) - 1,

@@ -322,13 +322,15 @@ class PoissonReplica:
         return min(most, max(float(np.maximum(each, 0).sum()) for each in lacking) + TINY)  # Never sure.
 
     def _check_labels(self, plan: Plan, factors: list[Array]) -> None:
-        if plan.mass and not (
-            self._problem.is_masked or self._block.mask
-        ):  # Or the counts include those of unobserved cells.
-            for mode in set(self._shared_modes).difference(self._problem.fixed):
-                observed = by_row(self._block, self._margins)[mode]
-                fitted = np.einsum("jr,r->j", factors[mode], np.array(plan.mass))
-                checks.require_labels(mode, fitted, observed, self._problem.totals.total, plan.unsure)
+        problem, total = self._problem, self._problem.totals.total
+        if not plan.mass or problem.is_masked or self._block.mask:  # Those count unobserved cells too.
+            return
+        modes, margins = self._shared_modes, by_row(self._block, self._margins)
+        busiest = max(self._margins[mode].max(initial=0) * problem.grid[mode] for mode in modes) / total
+        rounding = checks.rounding_of_counts(problem, busiest)
+        for mode in set(modes).difference(problem.fixed):
+            fitted = np.einsum("jr,r->j", factors[mode], np.array(plan.mass))
+            checks.require_labels(mode, fitted, margins[mode], total, plan.unsure, rounding)
 
     def _note_progress(self, entries: int, is_cut: bool) -> None:
         """Periods that are cut short go on from each other, and so add up to passes."""
