@@ -10,6 +10,8 @@
 | They are only a column of the dataset: `Window.marks` collects hashes of the kept rows' riders, and stops at 50 | One cut of one tile for each window, as a rule. All three loaders pass through `marks`. A filter that leaves a window fewer than 50 riders has its columns unpacked once more. |
 | Files without such a mode, and earlier releases' jobs without one | Not counted, so withheld |
 
+On a dataset of 20 million rows and two nodes, a fit without its riders spent 7 ms of processor time on the count, in two cuts. With a filter that left one rider it spent 52 ms, over all rows.
+
 **Options that lost.**
 
 - *64 bits, one for each rider's hash,* as `filtered_users.py` has for ten riders. It takes about 97 riders to set 50 of 64 bits, so ordinary small fits would be withheld. The hashes stay in the load's messages, and only their number reaches the ledger.

@@ -316,6 +316,23 @@ def test_sizes_and_names_go_by_the_numbers_of_the_stripped_result(site):
         elastic_cp.score(result, week(1), **on)
 
 
+def test_the_pages_have_the_changes_and_outages_of_a_fit_that_lacks_a_component(site):
+    staff = week(0)[:1].to_pylist()[0] | {"card": "C000998", "station": "Depot", "fare": "staff"}
+    staff = pa.Table.from_pylist([staff] * 20_000, week(0).schema)
+    rows = pa.concat_tables([staff, *map(week, range(3)), week(3).filter(pc.field("station") != "Zoo")])
+    site.cluster.dataset("closed").add(rows, modes=COLUMNS, no_key=True, equal_rows_are_usual=True)
+    outage = [{"station": "Exchange", "start": "2025-03-11 16:00", "end": "2025-03-11 17:30"}]
+    (job := site.cluster.submit("dataset:closed", 4, modes=TAP_MODES, unknown=outage)).wait()
+    report, by_station, by_component = (
+        site.gateway.request("GET", f"/jobs/{job.id}/{page}", site.tokens["viewer"]).body.decode()
+        for page in ("report", "changes?by=station", "changes?by=component")
+    )
+    assert "This copy lacks 1 of" in report and "from 16:00 to 17:30" in report
+    assert re.search(r"Zoo</bdi> has <b>no</b>", report) and "Zoo" in by_station
+    assert ">c2<" in by_component and ">c3<" not in by_component
+    assert not re.search(f"Depot|{LONELY_STATION}|20,000|C000", report + by_station + by_component)
+
+
 @pytest.mark.parametrize("dated_by", [None, "tapped_at"])
 def test_only_the_datasets_own_dates_can_be_public(site, tmp_path, dated_by):
     rows = week(0)

@@ -15,7 +15,6 @@ from elastic_cp.client.filters import conditions
 from elastic_cp.client.monitor.dashboard import REFRESH_S, Detail, Snapshot, Snapshots
 from elastic_cp.client.monitor.metrics import exposition, of_resources
 from elastic_cp.client.pages.html_pages import CONTENT_POLICY, render
-from elastic_cp.client.pages.report import report_page
 from elastic_cp.client.remote.wire import HELLO, Call
 from elastic_cp.errors import ElasticError, Forbidden, InputError
 from elastic_cp.gateway import rules, withholding
@@ -137,11 +136,8 @@ class Pages:
         return (await self._run(token, name, call, Session.run))[0].value
 
     async def _report(self, request: web.Request, token: Token) -> web.Response:
-        def report(session: Session) -> str:
-            return report_page(result := session.stripped(job), result.hidden_modes())
-
         job = request.match_info["job"]
-        return _page(await self._run(token, "job.export", Call(job), report))
+        return _page(await self._run(token, "job.export", Call(job), lambda session: session.report(job)))
 
     async def _changes(self, request: web.Request, token: Token) -> web.Response:
         def compare(session: Session) -> dict[str, Any]:

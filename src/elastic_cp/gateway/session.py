@@ -22,6 +22,7 @@ from elastic_cp.client.api.machines import Machine
 from elastic_cp.client.api.result import Result
 from elastic_cp.client.input_names import dataset_in
 from elastic_cp.client.options import several
+from elastic_cp.client.pages.report import report_page
 from elastic_cp.client.remote import wire
 from elastic_cp.client.results.folder import previous_file
 from elastic_cp.client.results.summary import SavedVersion, without_paths
@@ -130,7 +131,8 @@ class Session:
         if self._name in ("job.logs", "job.versions"):
             record, _ = self._unless_withheld(self._call.of)
             if self._name == "job.logs":
-                return withholding.shown_events(self._cluster._job(record.id).logs(), _counted_since(record))
+                events = self._cluster._job(record.id).logs()
+                return withholding.shown_events(events, _counted_since(record), [*self._known])
         if names := arguments.get("names"):
             arguments["names"] = self._renumbered(names, arguments.get("warm_start"))
         if "result" not in arguments:
@@ -230,6 +232,8 @@ class Session:
         is_judged = not (self._token.sees_labels or self._is_own_input(record))
         if is_judged and layout and (why := headcount.why_withheld(layout)):
             raise rules.needs_labels(f"job {job} is withheld, since {why}. It")
+        if layout:
+            self._known.update(own for mode in layout.schema.modes for own in (mode.name, *mode.sources))
         return record, layout
 
     def _whole(
@@ -281,13 +285,20 @@ class Session:
         whole, of_other_dates = self._whole(job, version, stall_timeout, **more)
         return whole.strip(out or self._new_folder(job), omit=[*several(omit), *of_other_dates])
 
-    def compared(self, job: str) -> tuple[Result, Callable[[str], pa.Table]]:
-        """For a page: the stripped result, and `changes` by one of its modes."""
+    def _copy_and_source(self, job: str) -> tuple[Result, Result]:
+        """For a page: the stripped result, and the one that its counts may come from."""
         whole, of_other_dates = self._whole(job, None, STALL_TIMEOUT_S)
         copy = whole.strip(self._new_folder(job), omit=of_other_dates)
-        return copy, lambda by: self._shown_answer(
-            changes(copy if of_other_dates else whole, by=by), copy, [by], None
-        )
+        return copy, copy if of_other_dates else whole
+
+    def report(self, job: str) -> str:
+        copy, source = self._copy_and_source(job)
+        return report_page(copy, copy.hidden_modes(), source)
+
+    def compared(self, job: str) -> tuple[Result, Callable[[str], pa.Table]]:
+        """The stripped result, and `changes` by one of its modes."""
+        copy, source = self._copy_and_source(job)
+        return copy, lambda by: self._shown_answer(changes(source, by=by), copy, [by], None)
 
     def _named_result(self, argument: str, name: wire.ResultName) -> Result:
         """Others' own copies could be forged, so as to make a private mode public or to probe for a label."""

@@ -59,8 +59,9 @@ class Component:
         return self.members is not None and self.members < HANDFUL <= (self.effective or 0)
 
 
-def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
-    whole, result = result, copy.copy(result)
+def report_page(result: ResultFolder, hidden: dict[str, str], source: ResultFolder | None = None) -> str:
+    """The `source` of a stripped copy gives the outages and the observed counts, which the copy may lack."""
+    whole, source, result = result, source or result, copy.copy(result)
     doubts = label_tables.packed(doubts_of(whole))  # An earlier release's are worked out from its dates.
     result.summary = msgspec.structs.replace(whole.summary, doubts=doubts).without_dates_of(hidden)
     summary, shown = result.summary, [mode for mode in result.modes if mode not in hidden]
@@ -74,7 +75,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
     spread = spreads.get(people or "")
 
     dated = whole.summary.dated_by if whole.summary.dates else None
-    shares, changed = _shares(summary.weights), changes(whole, summary, hidden)
+    shares, changed = _shares(summary.weights), changes(source, summary, hidden)
     names = names_of(by_component, summary.component_names, are_shares=result.nonnegative)
     components = []
     for number, name in enumerate(result.components):
@@ -98,7 +99,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         )
         components.append(component)
 
-    sums = whole.sums(OWN)
+    sums = source.sums(OWN)
     sums = sums and sums.without(hidden)
     return render(
         "report.html",
@@ -112,7 +113,7 @@ def report_page(result: ResultFolder, hidden: dict[str, str]) -> str:
         changes=changed,
         is_filled=filling.is_any,
         least_filled=LEAST_FILLED,
-        outages=outages(whole, hidden, shows_dates=bool(summary.dates)),
+        outages=outages(source, hidden, shows_dates=bool(summary.dates)),
         most_names=MOST_NAMES,
         unobserved=gaps(whole, doubts_of(whole), (), hidden),
         coverage=coverage(result, shown, whole.summary.dates),
