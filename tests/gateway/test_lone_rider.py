@@ -14,7 +14,7 @@ import pytest
 import elastic_cp
 from elastic_cp import Forbidden
 from tests.cli.running import taps
-from tests.gateway.site import text_under, unpacked
+from tests.gateway.site import running_site, text_under, unpacked
 from tests.gateway.test_privacy import attempt
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -135,33 +135,30 @@ def rest_by_day(result):
     return rest
 
 
+@pytest.fixture
+def site(tmp_path_factory):
+    with running_site(tmp_path_factory.mktemp("site")) as running:
+        yield running
+
+
 @pytest.mark.parametrize(("seed", "column"), list(enumerate(["card", "account", "smartcard"])))
 def test_no_route_shows_a_lone_rider(site, tmp_path, seed, column):
     cluster, feed = site.cluster, Feed(seed, column)
-    try:
-        crowds = operators_jobs(cluster, feed, tmp_path)
-        assert len(feed.found_in(everything(site, "private-viewer", tmp_path / "private"))) > 20
-        assert (
-            feed.found_in(analysts_answers(site.of("analyst"), feed, crowds[0], tmp_path / "questions")) == []
-        )
+    crowds = operators_jobs(cluster, feed, tmp_path)
+    assert len(feed.found_in(everything(site, "private-viewer", tmp_path / "private"))) > 20
+    assert feed.found_in(analysts_answers(site.of("analyst"), feed, crowds[0], tmp_path / "questions")) == []
 
-        def search(who, folder):
-            assert feed.found_in(everything(site, who, folder)) == []
-            assert [own.job for own in site.of(who).jobs() if own.nnz or own.fit] == crowds
-            assert {own.name for own in folder.iterdir()} == {*crowds} - {crowds[2]}, "a pair is private"
-            days = Counter(pc.cast(feed.lone["tapped_at"], pa.date32()).to_pylist())
-            rest = rest_by_day(folder / crowds[0])
-            assert len(rest) == 14 and all(rest[day] > own for day, own in days.items())
-            assert (
-                "station" not in json.loads((folder / crowds[0] / "result.json").read_text())["omitted_modes"]
-            )
+    def search(who, folder):
+        assert feed.found_in(everything(site, who, folder)) == []
+        assert [own.job for own in site.of(who).jobs() if own.nnz or own.fit] == crowds
+        assert {own.name for own in folder.iterdir()} == {*crowds} - {crowds[2]}, "a pair is private"
+        days = Counter(pc.cast(feed.lone["tapped_at"], pa.date32()).to_pylist())
+        rest = rest_by_day(folder / crowds[0])
+        assert len(rest) == 14 and all(rest[day] > own for day, own in days.items())
+        assert "station" not in json.loads((folder / crowds[0] / "result.json").read_text())["omitted_modes"]
 
-        search("analyst", tmp_path / "before")
-        cluster.dataset("one").add(feed.weeks[1], drop_before="2025-03-10", yes=True)
-        cluster.dataset("crowd").erase({column: [LABELS[0]]})
-        cluster.dataset("chosen").delete()
-        search("viewer", tmp_path / "after")
-    finally:
-        cluster.delete(*(own.job for own in cluster.jobs()))
-        for name in ("crowd", "one", "chosen"):
-            attempt(cluster.dataset(name).delete)
+    search("analyst", tmp_path / "before")
+    cluster.dataset("one").add(feed.weeks[1], drop_before="2025-03-10", yes=True)
+    cluster.dataset("crowd").erase({column: [LABELS[0]]})
+    cluster.dataset("chosen").delete()
+    search("viewer", tmp_path / "after")
