@@ -46,6 +46,19 @@ def test_the_word_is_remembered_without_a_new_file(add, tmp_path):
     assert add(tmp_path) == 50
 
 
+@pytest.mark.parametrize("is_in_the_same_add", [False, True])
+def test_after_that_word_the_stored_files_give_the_hashes(add, tmp_path, is_in_the_same_add):
+    write(tmp_path / "0.csv", taps(0))
+    write(tmp_path / "1.csv", voided(taps(0)[:50]))
+    add(tmp_path, reverts=True)
+    add(tmp_path, reverts=False)
+    if not is_in_the_same_add:
+        add(tmp_path, settled_before=day(0))
+    old = write(tmp_path / "2.parquet", taps(0)[:40] + voided(taps(0)[50:55]))
+    assert (add(tmp_path, settled_before=day(0)) if is_in_the_same_add else add(old)) == 55
+    assert add(write(tmp_path / "3.parquet", taps(0)[40:50])) == 55
+
+
 def moved(rows, days):
     return changed(rows, time=lambda own: own + timedelta(days))
 

@@ -109,6 +109,7 @@ async def _plan_add(own: Intent, listing: add_steps.Listing) -> None:
     await complete_options(view, options)
     await late_options.refuse(view, own.dataset)
     own.dataset = file_order.as_told(own.dataset, own.notes, own.change, options)
+    own.notes = files_read_again.unguarded(own.notes, dataset, own.dataset)
     own.inputs, own.notes, own.has_moved_files = await add_steps.planned(
         view, own.dataset, own.notes, listing
     )

@@ -141,6 +141,7 @@ def _plan(
         files_read_again.weeks_to_store(dataset, known.values(), notes.added),
         today=today,
         refilled=files_read_again.to_refill(dataset, notes.added, known.values()),
+        rehashes=any(notes.added[at].lacks_hashes for at in known.values()),
         finds_copies=dataset.equal_rows_are_usual,
         reverts=dataset.reverts,
         unhashed=file_order.unhashed(dataset, notes, intent.change, files, before) if has_contests else None,

@@ -46,6 +46,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """A drop was taken back, and the dataset still lacks its rows of earlier days."""
     undated_day: int | None = None
     """That with which its rows without a time are dropped."""
+    lacks_hashes: bool = False
+    """Some of its rows may have lost unnoted, on days that adds no longer ask about."""
 
     @property
     def path(self) -> str:

@@ -7,7 +7,7 @@ Rules:
 - In a feed that never reverts, such a row is an old copy, and loses.
 - Where no hash could have been kept, a row may be such a copy. `Unhashed` tells where, and it is *doubted*.
 - A hash goes with its row's day. So a winner over a row of another day is *marked*, by a hash of its own.
-- A row that is read again only for its key supersedes new rows, but no stored one.
+- A row that is read again only for its key supersedes new rows, but no stored one. Its own loss is noted.
 """
 
 from collections import Counter
@@ -179,9 +179,16 @@ class Contest:
         is_mixed = field.last_of(field.run != field.run[field.last]) >= 0
         is_hashed = (is_mixed | field.sorted(is_suspect[is_met])) & (self._reverts is not True)
         hashes = field.hashes(self._hasher, is_hashed)
-        has_lost = is_hashed & np.isin(hashes, known.hashes if known else ())
-        is_marked = is_hashed & np.isin(hashes ^ _MARK, known.hashes if known else ())
+        is_noted = is_hashed & np.isin(hashes, known.hashes if known else ())
         days = np.maximum(field.sorted(self._hasher.days(field.rows)), 0)
+        is_read_again = (
+            field.is_new & ~self._are_fresh(field) & (days >= (unhashed.before if unhashed else 0))
+        )
+        has_lost_unnoted = (
+            is_hashed & is_read_again & (field.places < field.stored) & ~field.equals(field.stored)
+        )
+        has_lost = is_noted | is_hashed & np.isin(hashes, hashes[has_lost_unnoted])
+        is_marked = is_hashed & np.isin(hashes ^ _MARK, known.hashes if known else ())
         if self._reverts is None:
             self._note(reverted=_counted(self._are_reverts(field, has_lost), field.files))
         winner = self._winners(field, days, hashes, has_lost, is_marked)
@@ -195,7 +202,8 @@ class Contest:
             corrected=_counted(is_corrected & (field.places < winner), *pairs),
             outdated=_counted(is_corrected & (field.places > winner), *pairs),
         )
-        if (is_due := (is_hashed := is_beaten & is_hashed & ~is_equal) & ~has_lost).any():
+        is_hashed = (is_beaten & is_hashed | has_lost_unnoted) & ~is_equal
+        if (is_due := is_hashed & ~is_noted).any():
             self.noted.append(self._hasher.described(field.only(is_due)))
             self._note(hashed=_counted(is_due, field.files))
         if not self._ordering and (has_moved := is_hashed & (is_marked | (days != days[winner]))).any():

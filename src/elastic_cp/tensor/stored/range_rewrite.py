@@ -103,6 +103,8 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     today: int = 0
     refilled: dict[int, int] = {}
     """Some of `again`, each with the day before which its rows are to be stored too."""
+    rehashes: bool = False
+    """All rows that are read again meet the stored ones, for the hashes of those that have lost."""
     finds_copies: bool = False
     """Equal rows are usual, so the matcher looks for days that come again."""
 
@@ -623,7 +625,8 @@ class Rewriter:
         """Stored rows, and the new ones that may match them. `rivals` gives them by their labels' hashes."""
         if not (new and new.size and rivals):
             return None
-        if not (own := self._matcher.candidates(self._still_wanted(new), self._files)).size:
+        new = new if self._plan.rehashes else self._still_wanted(new)
+        if not (own := self._matcher.candidates(new, self._files)).size:
             return None
         return Rows.union([*rivals(own.labels.hashes()), _bare(own, self._matched)])
 

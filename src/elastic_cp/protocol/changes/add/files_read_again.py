@@ -8,6 +8,7 @@ Rules:
 - A week is back once those files are read, once other files have given each day as many rows as it had, or
   on the user's word.
 - After a drop is taken back, each file is read again when it is next named, for its rows of those days.
+- So it is after `--settled-before`, for the hashes of its rows that have lost.
 """
 
 from collections.abc import Collection, Sequence
@@ -57,6 +58,17 @@ def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple
     return replace(dataset, before=first), replace(notes, added=tuple(added))
 
 
+def unguarded(notes: Notes, old: DatasetRecord, new: DatasetRecord) -> Notes:
+    """The same object unless `--settled-before` has ended the question about some days."""
+    if new.reverts or new.unhashed_before >= old.unhashed_before:
+        return notes
+    first = week_of(new.unhashed_before) - 1
+    added = (
+        replace(own, lacks_hashes=True) if max(own.weeks or [first]) >= first else own for own in notes.added
+    )
+    return replace(notes, added=tuple(added))
+
+
 def to_refill(dataset: DatasetRecord, added: Sequence[Added], numbers: Collection[int]) -> dict[int, int]:
     """Those that lack rows since a drop was taken back, each with the first day that it has."""
     first = day_of(dataset.before or date.min)
@@ -78,8 +90,9 @@ def to_read(
     """
     added, lacking = notes.added, dataset.lacking
     restored = lacking.intersection(given).union(to_refill(dataset, added, given))
+    unhashed = {at for at in given if added[at].lacks_hashes}
     if not ((new or restored) and dataset.schema and dataset.schema.key):
-        return sorted(restored)
+        return sorted(restored | unhashed)
     if dataset.reverts is False and to_refill(dataset, added, given) and not options.allow_overlap:
         _require_the_corrected(dataset, added, given)
     paths = [] if options.order == BY_ADD else list(new)
@@ -119,7 +132,7 @@ def to_read(
             f"row, so it cannot tell which rows they correct. {way}; "
             "or say --allow-overlap if the rows that are gone correct none"
         )
-    return sorted(restored | (rivals.keys() & given))
+    return sorted(restored | unhashed | (rivals.keys() & given))
 
 
 def _require_the_corrected(dataset: DatasetRecord, added: Sequence[Added], given: Collection[int]) -> None:
@@ -165,7 +178,7 @@ def as_read(files: Sequence[Added], stored: int, plan: Plan, last_day: int) -> l
     noted = [*files[:stored], *(replace(own, undated_day=last_day) for own in files[stored:])]
     for at, weeks in plan.again.items():
         day = last_day if week_of(UNDATED) in weeks else noted[at].undated_day
-        noted[at] = replace(noted[at], lacks_before=None, undated_day=day)
+        noted[at] = replace(noted[at], lacks_before=None, undated_day=day, lacks_hashes=False)
     return noted
 
 

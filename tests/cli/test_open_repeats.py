@@ -1,0 +1,38 @@
+"""Old rows that a dataset cannot tell from new ones yet."""
+
+import pytest
+
+from elastic_cp import InputError
+from tests.cli.dataset_support import KEY, STORED, changed, day, taps, timed, voided, write
+from tests.cli.test_dataset_order import add, dataset  # noqa: F401
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.xfail(strict=True, raises=(AssertionError, pytest.fail.Exception))
+
+
+def test_an_old_row_of_a_settled_day_loses_though_its_first_file_is_gone(add, tmp_path):
+    first = write(tmp_path / "0.csv", taps(0))
+    add([first, write(tmp_path / "1.csv", voided(taps(0)[:50]))], reverts=True)
+    first.unlink()
+    add(tmp_path, reverts=False)
+    add(tmp_path, settled_before=day(0))
+    assert add(write(tmp_path / "2.parquet", taps(0))) == 50
+
+
+def test_a_row_loses_to_a_greater_version_that_was_dropped(dataset, tmp_path):
+    def version(rows, number):
+        return [row | {"version": number} for row in rows]
+
+    moved = changed(taps(1)[:5], time=lambda own: own.replace(day=day(0).day))
+    first = write(tmp_path / "1.csv", version(moved + taps(2), 2))
+    dataset.add(first, modes=STORED, key=KEY, order="version")
+    dataset.drop(day(1))
+    assert dataset.add(write(tmp_path / "2.csv", version(taps(1)[:5], 1))).rows == 200
+
+
+def test_two_exports_of_one_add_do_not_overlap_where_equal_rows_are_usual(dataset, tmp_path):
+    for number in range(2):
+        write(tmp_path / f"{number}.csv", timed(taps(number) + taps(number + 1), "%Y-%m-%d %H:%M"))
+    with pytest.raises(InputError):
+        dataset.add(tmp_path, modes=STORED[1:], no_key=True, equal_rows_are_usual=True)
