@@ -45,7 +45,8 @@ class Auditor:
             counted = int(np.count_nonzero(is_counted if cut.is_live is None else is_counted & cut.is_live))
         if self._has_values:
             values = as_values(each(cut.numbers(VALUE), cut.size), cut.value_type).astype(np.float64)
-        columns = np.array([(*cut.packed[at], address(own)) for at, own in self._tables[file]], np.int64)
+        described = [(*cut.packed[at], address(own), len(own)) for at, own in self._tables[file]]
+        columns = np.array(described, np.int64)
         call("audit_rows", columns, len(sifting), len(columns), cut.size, is_kept, values, self._sums)
         self._rows += cut.size, live, counted
 
