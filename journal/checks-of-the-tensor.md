@@ -45,6 +45,23 @@ The stored side is counted by `Auditor`, in a native loop of its own over the pa
 - When a dataset's days change to another column, the rows that have a date in only one of the two are still a remainder.
 - `libraries.call` cannot tell outputs from inputs. It raises if native code has changed a copy that it made of a strided array. A write to a read-only array would take a digest of every block in every call to find, so that is not checked.
 
+## Cost
+
+`benchmarks/refresh.py --key --riders 400000` has 54 million rows in its window, on four cores of a busy machine. Whole runs differ by more than the checks cost, so a copy of the source timed the checks' own functions by their threads' clocks.
+
+| | First version | Now |
+|---|---|---|
+| Counting the stored rows | 133 and 148 ms | 114 to 119 ms |
+| The blocks' entries | 158 and 161 ms | 96 to 106 ms |
+| All other checks | 5 ms | 5 ms |
+| Share of a refresh of 4.2 to 4.9 s, on four nodes | 1.5 to 1.8% | 1.2 to 1.3% |
+
+The gain came from reading a weight straight from a strided index, without a gather, and from keeping a table of up to 16 labels in a vector. A question that is answered by counting cells pays the same 2 ns a row, which is a larger share of it; that was not timed. Nothing was run at full size. A file's entry in the record is two to four bytes longer.
+
+No fast path was deleted. `tests/tensor/test_dataset_paths.py` forces each within a few seconds, and their gains were not measured again.
+
+**False alarms.** The testers' random checkers ran on the checks for about 11 minutes: 140 pairs of fits of a dataset and its files, 227 fits among 125 adds, 72 refreshes, 28 erasures, 30 drops and 11 unloads, and 39 stories of corrections. No check failed.
+
 ## With the fixes taken out
 
 With the two old lines put back into a copy of the source, the testers' cases no longer end as a result. analyst-1 fails in all three forms, with a value, a binary loss and six modes: "the checksum by station of a block should be 4,341,442.40, and not 2,077,926.20". limits-1a fails after three epochs with "the checksum by origin of the tensor should be 961.58, and not 958.56", and the question of limits-1b ends with status 1.

@@ -60,6 +60,8 @@ def test_a_period_needs_no_mode_of_time_but_one_column_of_dates(tmp_path):
     options = {"modes": ("card", "station"), "since": date(2025, 3, 2)}
     text = "card,station,time\nA,Ash,2025-03-01 08:00:00\nB,Elm,2025-03-02 08:00:00\n"
     assert read(write(tmp_path / "a.csv", text), **options).rows == [("B", "Elm", 1)]
+    late = write(tmp_path / "c.csv", text + "C,Fir,2025-03-02 03:00:00\n")
+    assert read(late, day_starts="04:00", **options).rows == [("B", "Elm", 1)]
     path = write(tmp_path / "b.csv", text.replace("time", "time,born").replace(":00\n", ":00,1990-01-20\n"))
     with pytest.raises(InputError, match="--dated-by time or --dated-by born"):
         read(path, **options)

@@ -84,8 +84,9 @@ def merge_schemas(
         _merge_key([(file, own.filters[at]) for file, own in found], options)
         for at in range(len(first.filters))
     ]
+    named = [(file, own.dating_column) for file, own in found if own.dating_column]
     moved = {mode.sources for mode in (*modes, *filters) if mode.has_service_days}
-    if options.day_starts_s and not moved and not is_refit:
+    if options.day_starts_s and not (moved or is_refit or any(own.has_service_days for _, own in named)):
         raise InputError("--day-starts needs a mode or a --where that is a part of a timestamp")
     if not is_refit:
         _refuse_two_calendars([*(() if options.keeps_times else modes), *filters], moved)
@@ -98,7 +99,6 @@ def merge_schemas(
 
     dated = {mode.name: mode for _, own in found for mode in own.unfitted_dates}
     dated |= {mode.name: mode for _, own in found for mode in own.unfitted_dates if mode.date_order}
-    named = [(file, own.dating_column) for file, own in found if own.dating_column]
     merged = Schema(
         modes=on_one_calendar(modes),
         filters=on_one_calendar(filters),
