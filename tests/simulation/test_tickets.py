@@ -20,6 +20,7 @@ from tests.simulation.scenarios import finished
 from tests.simulation.stored_datasets import NAME
 from tests.simulation.test_datasets import play
 from tests.simulation.test_going_back import Backup, consent, outage
+from tests.simulation.test_tiny_jobs import count
 from tests.simulation.world import World
 
 
@@ -77,6 +78,7 @@ def test_a_write_whose_answer_is_lost_is_not_made_again_after_its_opposite(key):
         control, (write, opposite), lost = world.control, WRITES[key], [key]
         world.ledger.landings.append(lambda own, _: own in lost and (lost.clear() or 0.001))
         landed = world.when(lambda seen: (seen.what, seen.name) == ("swap", key))
+        kept = count(world, "swap", ("kept",))
         writing = asyncio.ensure_future(write(control))
         await landed
         await opposite(control)
@@ -84,6 +86,7 @@ def test_a_write_whose_answer_is_lost_is_not_made_again_after_its_opposite(key):
         registry = control.registry
         assert not (lost or await registry.tokens() or (await registry.roster()).drained)
         assert bool((await registry.files_kept()).token) == (key == "kept")
+        assert kept.total() == 3 * (key == "kept")  # One ends it, and two begin it again.
         await keep_files(control, undo=True)
 
     play(story)
