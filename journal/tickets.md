@@ -39,5 +39,6 @@ A client with the keys had the same faults in narrower windows. It now names the
 
 - Each changing call through a gateway takes one more request, and its write reads two more keys, of which `tokens` can have 2,000 entries. This was not timed.
 - A cancel, a restart or a change with the keys first makes one more read.
+- That read shifted the simulator's draws, and `test_an_add_without_room_for_its_spills_holds_up_no_later_change` then met the other of two true reasons. It did so for 2 of 12 seeds both before and after. It now runs six seeds, and needs the spill's reason in at least one.
 - A submission, a `token add` or a `drain` means no object that could be replaced. If its client gave up with no answer, it may still take effect later, once, while its token is valid.
 - A call that is written by hand without a ticket gets one on arrival. That guards it from a slow gateway, but not from a proxy that repeats it.

@@ -101,20 +101,26 @@ def test_a_job_that_spills_goes_on_when_all_but_one_of_the_full_disks_are_emptie
 
 
 def test_an_add_without_room_for_its_spills_holds_up_no_later_change():
+    """It tries other nodes first. If its last try needs no spill, that fails at its files instead."""
+    reasons = []
+
     async def story(world):
         await users.assembled(world)
         for place in world.places:
             place.platter.full = True
         job = await taps.add(list(taps.feed.files))
         await users.until(world, lambda: world.records[job].state == "failed", within_s=10)
-        assert "the dataset is unchanged, since what does not fit in memory" in world.records[job].reason
+        reasons.append(reason := world.records[job].reason)
+        assert reason.startswith("the dataset is unchanged, since") and "No space left" in reason
         await world.control.delete(job)
         for place in world.places:
             place.platter.full = False
         await finished(world, await taps.add(list(taps.feed.files)))
 
-    taps = Taps(world := spilling(World(0)))
-    world.run(story)
+    for seed in range(6):
+        taps = Taps(world := spilling(World(seed)))
+        world.run(story)
+    assert any("the dataset is unchanged, since what does not fit in memory" in own for own in reasons)
 
 
 @pytest.mark.parametrize("options", [{"ridge": SLIGHTLY}, {"ranks": 3}], ids=["best", "ranks"])
