@@ -70,4 +70,4 @@ With the two old lines put back into a copy of the source, the testers' cases no
 
 The first run of the tests with the checks on found [superseded rows that were reported as dropped](bugs/superseded-copies-were-reported-as-dropped.md). My first count of dropped rows was wrong too: an add without a key counts an incomplete row as unsent, and sends it all the same.
 
-`tests/simulation/test_checks.py` plants a bug for each check. Three older planted bugs, which only the simulator's checker used to catch, are now caught by the load itself.
+`tests/simulation/test_checks.py` plants a bug for each check. Seven older planted bugs, which only the simulator's checker used to catch, are now caught by the product itself. Their tests run twice, so that the checker's catch is still tested.

@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access.parts import Parts
+from elastic_cp.protocol.core import row_counts
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.epochs.durability import NewFiles
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load import checks
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import store
@@ -43,6 +45,16 @@ async def one_job(world):
 def assert_caught(message, story=one_job, machines=4, width=None):
     with pytest.raises(Violation, match=message):
         play(story, World(0, machines, width=width))
+
+
+def assert_caught_by_both(plant, run):
+    """A wrong tensor is caught by the load's own checks, and without them by the simulator's."""
+    with pytest.raises(Violation, match="a check has failed"):
+        run()
+    plant(checks, "_checked")(lambda *_: {})
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(Violation, match="loading: found"):
+        patch.setattr(row_counts, "require_stored", lambda _: None)
+        run()
 
 
 def test_nothing_is_caught_without_a_bug():
@@ -316,7 +328,7 @@ def test_a_piece_that_is_loaded_twice(plant):
         if stretches[0].piece == 0:
             draft.waiting.append(chunk)
 
-    assert_caught("loading: found")
+    assert_caught_by_both(plant, lambda: play(one_job, World(0)))
 
 
 def test_a_sweep_that_takes_a_kept_file(plant):

@@ -22,6 +22,7 @@ from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, followers, request
 from tests.simulation.seeds import CROWDED_FROM, ZONED_FROM
 from tests.simulation.stored_datasets import NAME, names_of, on_disks, state_of
+from tests.simulation.test_checkers import assert_caught_by_both
 from tests.simulation.world import World
 
 
@@ -250,7 +251,7 @@ def test_a_commit_that_lacks_a_file(plant):
     def torn(followed_by, own, new):
         return followed_by(own, replace(new, tile_files=new.tile_files[:-1]) if own.version else new)
 
-    assert_caught("loading: found", add_slowly)
+    assert_caught_by_both(plant, lambda: play(add_slowly, side_by_side("----")))
 
 
 def test_superseded_rows_that_are_read(plant):
@@ -258,7 +259,7 @@ def test_superseded_rows_that_are_read(plant):
     async def none(cancelled, own, located):
         return await cancelled(own, replace(located, cancelled=None))
 
-    assert_caught("loading: found", add_slowly)
+    assert_caught_by_both(plant, lambda: play(add_slowly, side_by_side("----")))
 
 
 def test_an_erasure_that_later_adds_forget(plant):

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.load import checks, shuffle_steps, shuffler
+from elastic_cp.protocol.load import shuffle_steps, shuffler
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.nodes import membership
 from elastic_cp.protocol.storage import inventory
@@ -17,7 +17,7 @@ from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.scatter.receipts import Receipts
 from tests.simulation import inputs, users
 from tests.simulation.scenarios import finished, followers, play, reply, request, training, written
-from tests.simulation.test_checkers import assert_caught
+from tests.simulation.test_checkers import assert_caught, assert_caught_by_both
 from tests.simulation.world import World
 
 BLOCKS = 6
@@ -271,13 +271,6 @@ def test_a_job_is_refused_as_soon_as_it_is_known_to_be_too_large(known_from, las
 # Planted bugs.
 
 
-def assert_caught_by_both(plant, story):
-    """By the load's own check, and without that by the simulator's."""
-    assert_caught("a check has failed: the tensor's rows", story, BLOCKS)
-    plant(checks, "_checked")(lambda *_: {})
-    assert_caught("loading: found", story, BLOCKS)
-
-
 def test_receipts_that_are_forgotten_while_their_rows_are_kept(plant):
     @plant(Drafts, "report")
     def forgetful(report, drafts):
@@ -285,7 +278,7 @@ def test_receipts_that_are_forgotten_while_their_rows_are_kept(plant):
             draft.receipts = Receipts.none(draft.receipts.pieces)
         return report(drafts)
 
-    assert_caught_by_both(plant, restart_in_the_shuffle)
+    assert_caught_by_both(plant, lambda: play(restart_in_the_shuffle, World(0, BLOCKS)))
 
 
 def test_rows_that_an_epochs_end_drops_after_their_receipt(plant):
@@ -299,7 +292,7 @@ def test_rows_that_an_epochs_end_drops_after_their_receipt(plant):
     def late(*_):
         pass
 
-    assert_caught_by_both(plant, restart_in_the_shuffle)
+    assert_caught_by_both(plant, lambda: play(restart_in_the_shuffle, World(0, BLOCKS)))
 
 
 def test_a_begun_piece_that_is_sent_again_from_its_start(plant):
@@ -323,7 +316,7 @@ def test_a_reader_that_keeps_the_receipts_without_the_rows(plant):
     def empty(keep, drafts, split):
         keep(drafts, split._replace(chunks={}))
 
-    assert_caught_by_both(plant, lose_a_block_in_every_reading)
+    assert_caught_by_both(plant, lambda: play(lose_a_block_in_every_reading, World(0, BLOCKS)))
 
 
 def test_a_begun_piece_that_is_taken_for_whole(plant):

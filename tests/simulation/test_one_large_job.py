@@ -43,7 +43,11 @@ def test_an_add_that_finds_new_files_only_in_its_second_epoch_waits_for_its_turn
 
         @plant(add_steps, "planned")
         async def nothing_at_first(planned, view, dataset, notes, listing):
-            return (None, notes) if view.epoch.number == 1 else await planned(view, dataset, notes, listing)
+            return (
+                (None, notes, False)
+                if view.epoch.number == 1
+                else await planned(view, dataset, notes, listing)
+            )
 
         @plant(Changing, "finish")
         async def fail_at_first(finish, changing):

@@ -9,8 +9,8 @@ from elastic_cp.protocol.jobs.messages import GetOverview
 from elastic_cp.protocol.load import shuffler
 from elastic_cp.tensor.scatter.placed import Placed
 from tests.simulation import inputs, users
-from tests.simulation.checkers import Violation
 from tests.simulation.scenarios import finished, followers, play, request, training
+from tests.simulation.test_checkers import assert_caught_by_both
 from tests.simulation.world import World
 
 
@@ -146,9 +146,7 @@ def test_two_readers_of_one_piece_count_its_rows_once(seed):
 
 def test_a_second_reader_that_sends_the_first_ones_rows_again_is_caught(plant):
     plant(Placed, "only")(lambda _, placed, wanted: placed)
-    with pytest.raises(Violation, match="loading: found"):
-        for seed in range(4):
-            two_readers_of_one_piece(seed)
+    assert_caught_by_both(plant, lambda: list(map(two_readers_of_one_piece, range(4))))
 
 
 @pytest.mark.parametrize("after_s", [0.62, 0.74, 0.86])
