@@ -74,3 +74,9 @@ def test_a_dataset_remembers_a_closed_date(cluster, tmp_path, where):
     result = fit(dataset, 1, cluster=cluster, **period(0))
     assert result.summary.total == dataset.show().rows
     elastic_cp.expected(result, ["station"], beside=dataset, cluster=cluster, **period(0))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="three-inputs-that-cannot-be-judged")
+def test_a_missing_file_is_noticed_although_a_fifth_of_its_rows_came_late(cluster):
+    with pytest.raises(InputError, match=REFUSAL):
+        fit(WHOLE[~IS_WEDNESDAY | (WHOLE.index % 5 == 0)], 1, cluster=cluster, modes=MODES, **period(0))

@@ -3,6 +3,11 @@
 docs/promises.md states this limit. Each test shows it, and the declaration that ends it.
 """
 
+import contextlib
+
+import pytest
+
+from elastic_cp import InputError
 from tests.listing.estate import DATA, link, local, shared, write
 
 
@@ -34,3 +39,13 @@ def test_old_files_beneath_a_read_only_share_are_told_apart_only_by_a_marker(est
     assert estate.names() == ["old"]
     estate.declare(shared(), markers=[DATA / "a.csv"])
     assert estate.waits()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three-inputs-that-cannot-be-judged")
+def test_old_files_beneath_a_read_only_share_are_not_the_input_without_a_marker_either(estate, read_only):
+    estate.declare(shared())
+    estate.share("a.csv")
+    estate.unmount(estate.server)
+    write(estate.server / "old.csv")
+    with contextlib.suppress(InputError):
+        assert estate.names() != ["old"]

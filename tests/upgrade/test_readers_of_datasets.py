@@ -117,3 +117,21 @@ def test_the_hours_of_a_key_may_be_spelled_otherwise_than_the_release_stored_the
         (files / "5.csv").write_text("card,station,date,time\nC0,S0,2025-03-03,12:00:04 PM\n")
         with pytest.raises(InputError, match="the same ids"):
             dataset.add(files / "5.csv")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="three-inputs-that-cannot-be-judged")
+def test_a_late_mark_of_thousands_is_held_against_the_releases_values(release, tmp_path):
+    def file(day):
+        lines = (f"C{at},S{at % 3},2025-03-0{day} 06:{at:02}:04,1.200\n" for at in range(60))
+        (path := tmp_path / f"{day}.csv").write_text("card,station,time,count\n" + "".join(lines))
+        return path
+
+    release.run("cluster", "up", folder := tmp_path / "cluster", "--nodes", 1)
+    try:
+        release.run("dataset", "add", "taps", file(3), "--modes", "card,station,time", "--cluster", folder)
+    finally:
+        release.run("cluster", "down", folder)
+    with Cluster.up(folder) as cluster, contextlib.ExitStack() as stack:
+        stack.callback(cluster.down)
+        with pytest.raises(InputError, match="--thousands"):
+            cluster.dataset("taps").add(file(4), thousands=".")

@@ -1,0 +1,14 @@
+# Three kinds of input that look like sound ones
+
+Status: open.
+Cases: K17, K18, K23
+
+**Found by** a model's reading of the journal and the manual, for the list of known bugs. The remedies below were weighed, and none was built.
+
+| How it shows | Why it is still so |
+|---|---|
+| A dataset of e85b66e takes a later `--thousands .`, although it had read `1.200` as 1.2. It also lacks the incomplete rows that earlier releases dropped (K17). | That release kept only the number, which `1,2` gives too. Refusing every such add would refuse the feeds with decimal commas for which an add now asks for that very option. The dropped rows were never stored, and `uncounted_days` names their days. |
+| A day whose file is missing is fitted if over a tenth of a usual day's rows came late (K18). | By its rows, such a day is a holiday or a strike. A higher share would refuse those, and it already refuses some rainy Sundays of bike trips. A manifest tells the two apart. |
+| Old files under the mount point of a read-only share are fitted while it is not mounted, unless it has a marker (K23). | The machines then list what a sound share would. Refusing a share that cannot be stamped until it has a marker would end it, as it does for local folders, but would stop every such cluster at its upgrade. |
+
+**Tests.** Each is expected to fail: the last tests of `tests/upgrade/test_readers_of_datasets.py`, `tests/cli/test_nearly_empty_dates.py` and `tests/listing/test_false_declarations.py`.
