@@ -305,3 +305,17 @@ def test_a_refit_leaves_an_open_mini_batch_alone():
     kernel.set_steps(batch=1, memory=0.5)
     assert kernel.refit(10, drop_negligible=False) == 10
     np.testing.assert_allclose(kernel.finish()[0][0], expected_counts(block, own, shared)[1], rtol=1e-4)
+
+
+def test_a_small_modes_counts_are_not_rounded_away_beside_a_large_mode():
+    random, sizes, entries = np.random.default_rng(0), (40_000, 400_000, 2), 4_000_000
+    indices = np.column_stack([random.integers(sizes[1], size=entries), random.random(entries) < 0.05])
+    block = Block(
+        sizes, 0, np.arange(0, entries + 1, 100), indices.astype(np.uint32), np.ones(entries, np.uint8)
+    )
+    counting, own = Kernel(block, 2, 1.0), np.full((sizes[0], 2), [30, 70], np.float32)
+    counting.set_slices(own, np.ones(2), own)
+    counting.set_inner(Inner(1))
+    counting.set_shared([np.ones((size, 2), np.float32) for size in sizes[1:]])
+    counts = counting.count(lambda: counting.advance(entries))[1]
+    np.testing.assert_allclose(counts.sum(axis=1), np.bincount(indices[:, 1]), rtol=0.004)

@@ -223,6 +223,8 @@ class Kernel:
             row_scale=math.prod(map(math.sqrt, sizes)),
             slices=len(block.starts) - 1,
         )
+        self._aside: dict[int, Array] = {}
+        """Small modes' counts in float64, where a large mode makes spills rare. Threads keep their own."""
         tallies = threads if threads > 1 else 0
         self._attach(
             starts=np.ascontiguousarray(block.starts, dtype=np.int64),
@@ -429,7 +431,15 @@ class Kernel:
             if self._unexposed > _ENTRIES_A_MASKED_CELL * (len(self._mask.cells) + self._first_row[-1]):
                 self._follow_mask()
             self._unexposed += entries
-        return self._visit(entries)
+        if not self._aside:
+            return self._visit(entries)
+        done = 0
+        while done < entries and (held := self._visit(min(entries - done, _SPILL_ENTRIES))):
+            done, counts = done + held, self._by_mode("counts")
+            for place, aside in self._aside.items():
+                aside += counts[place]
+                counts[place].fill(0)
+        return done
 
     def _visit(self, entries: int) -> int:
         return int(_library().poisson_advance(self._state, entries))
@@ -464,9 +474,16 @@ class Kernel:
         self._provide("counts")
         self._clear_counts()
         self.set_steps(batch=2**62, memory=1.0)
+        counts = self._by_mode("counts")
+        if self._state.spill_entries > 2 * _SPILL_ENTRIES and self._state.threads == 1:
+            small = (place for place, rows in enumerate(counts) if 16 * len(rows) < _SPILL_ENTRIES)
+            self._aside = {place: np.zeros(counts[place].shape) for place in small}
         run()
         _library().poisson_unspill(self._state)
-        return self._by_mode("counts")
+        while self._aside:
+            place, aside = self._aside.popitem()
+            counts[place] += aside
+        return counts
 
     def count_in_full(self, run: Callable[[], None], shared: Sequence[Array]) -> list[Array]:
         """`count` against these columns, which sum to 1, with what they expect of the unobserved cells."""
