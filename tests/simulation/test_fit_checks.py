@@ -47,11 +47,12 @@ def test_counts_on_other_labels_are_fitted_again_or_fail_the_job(plant, times):
     (assert_is_repeated if times == 1 else assert_fails)("counts on other labels")
 
 
-def test_periods_that_end_within_a_pass_excuse_no_more_than_they_lack(plant):
+@pytest.mark.parametrize("kept", [0.95, 1.0])
+def test_periods_that_end_within_a_pass_excuse_neither_moved_nor_spare_counts(plant, kept):
     @plant(Serving, "_merge")
     def moved(merge, *arguments):
         return {
-            n: 0.95 * rows + 0.05 * rows[::-1] if n == 1 else rows for n, rows in merge(*arguments).items()
+            n: kept * rows + 0.05 * rows[::-1] if n == 1 else rows for n, rows in merge(*arguments).items()
         }
 
     assert_fails("counts on other labels", period=7, batch=400, time_limit=4.0)

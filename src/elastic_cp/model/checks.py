@@ -39,10 +39,10 @@ def require_labels(
 ) -> None:
     """EM divides each count among the components, so whole passes leave every label its observed total.
 
-    Up to `unsure` counts may be missing from their labels, and anything may stand in for those.
+    Up to `unsure` counts may be missing, and as many spare.
     """
-    errors = observed - fitted if unsure else np.abs(observed - fitted)
-    if (astray := np.maximum(errors - rounding * observed, 0).sum()) > STRAY * total + unsure:
+    astray = max(np.maximum(sign * (fitted - observed) - rounding * observed, 0).sum() for sign in (-1, 1))
+    if astray > STRAY * total + unsure:
         raise FailedCheck(f"mode {mode} has {astray:.6g} of {total:.6g} counts on other labels")
 
 

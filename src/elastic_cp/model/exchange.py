@@ -122,8 +122,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     mass: np.ndarray | None = None
     """Poisson: what the proposal adds to each component's count."""
     unsure: float = 0.0
-    """Poisson, with `anew`: at most so many of the block's counts are missing from their labels, since
-    samples or the model stand in for them. None are after a whole pass."""
+    """Poisson, with `anew`: at most so many of the block's counts are missing at some labels, or
+    spare at others, since samples or the model stand in for them. None are after a whole pass."""
     spread: float = 0.0
     """Poisson: the squared distance from the period's start to where the block alone would go."""
     moved: float = 0.0

@@ -313,13 +313,16 @@ class PoissonReplica:
         return 0.0 if passes % 1 == 0 else 1.0 if plan.mass else 1 / math.ceil(passes)
 
     def _unsure_counts(self) -> float:
-        """Counted where the user's period may end anywhere in a pass, since the bound is then loose."""
-        most, margins = self.held.unsure * self._total, by_row(self._block, self._margins)
-        if not (most and self._settings.period and self._settings.method == "elastic"):
-            return most
-        shares = {mode: own_shares(self._block, self._margins, mode) for mode in self._shared_modes}
-        lacking = (own * margins[mode] - self.counts[mode].sum(axis=1) for mode, own in shares.items())
-        return min(most, max(float(np.maximum(each, 0).sum()) for each in lacking) + TINY)  # Never sure.
+        if not (lacking := self.held.unsure * self._total):
+            return 0.0
+        if self._settings.period and self._settings.method == "elastic":
+            # That may end anywhere in a pass, which makes the bound loose.
+            margins = by_row(self._block, self._margins)
+            own = {n: own_shares(self._block, self._margins, n) * margins[n] for n in self._shared_modes}
+            short = (np.maximum(own[n] - self.counts[n].sum(axis=1), 0).sum() for n in own)
+            lacking = min(lacking, float(max(short)))
+        held = min((self.counts[mode] for mode in self._shared_modes), key=len)
+        return lacking + max(float(self._sums(held).sum()) - self._total, 0.0)  # A start may have any scale.
 
     def _check_labels(self, plan: Plan, factors: list[Array]) -> None:
         problem, total = self._problem, self._problem.totals.total
