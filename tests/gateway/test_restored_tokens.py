@@ -39,3 +39,16 @@ def test_after_a_restore_tokens_wait_for_the_operator(tmp_path, has_a_dataset):
             eventually(lambda: [own.status for own in answers()] == [401, 200])
     finally:
         run("cluster", "down", path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a node that starts marks the tokens")
+def test_no_token_of_a_restored_cluster_is_served_before_a_node_has_started(tmp_path):
+    path, copy = tmp_path / "cluster", tmp_path / "copy"
+    try:
+        with Cluster.up(path, 2) as cluster:
+            secret = cluster.add_token("leaver", "operator")
+        follow(2, CLUSTER=path, COPY=copy)
+    finally:
+        run("cluster", "down", path)
+    with Gateway(copy, tmp_path) as gateway:
+        assert gateway.request("POST", "/v1/hello", secret).status == 401
