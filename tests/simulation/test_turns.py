@@ -96,6 +96,7 @@ def test_a_fit_that_comes_before_the_restored_machines_waits_for_the_word():
         for place in restored:
             place.start()
         await asyncio.sleep(60)
+        assert world.records[fit].reason is None, "the stall for its files would hide what it now waits for"
         assert (
             not world.records[fit].layout and "dataset reopen" in (await users.progress(world, fit)).failure
         )

@@ -271,6 +271,7 @@ class Coordinator:
 
     async def _open(self, share: Share) -> Attempt:
         if not await self._cluster.is_ready_for(self._writer.record.id):
+            await self._writer.write(lambda record: replace(record, state="queued", reason=None))
             raise Superseded  # The leader has it wait, and then gives it another coordinator.
         self._began_at = now()
         view = View(self._cluster, self._writer, self._turn.blind, self._turn.with_readers(share))
