@@ -1,5 +1,6 @@
 """The commands and the Python interface do through a gateway what they do with the cluster's keys."""
 
+import asyncio
 import json
 import warnings
 from datetime import timedelta
@@ -11,7 +12,9 @@ import pytest
 import elastic_cp
 from elastic_cp import Cluster, Forbidden, InputError, LargeDrop, Result, Stalled
 from elastic_cp.cluster import setup
+from elastic_cp.protocol.access.uploader import Uploader
 from tests.cli.running import MODES, TAP_MODES, run, with_outage
+from tests.cluster.waiting import eventually
 from tests.gateway.site import CARD, COLUMNS, Gateway, week
 
 FIRST_WEEKS = {"since": "2025-03-03", "until": "2025-03-23"}
@@ -173,3 +176,25 @@ def test_a_token_goes_only_over_tls_or_loopback(site, tmp_path, monkeypatch):
         assert site.of("viewer", gateway.address).datasets()[0].name == "taps"
     with pytest.raises(Stalled, match="no answer from"):
         site.of("viewer", gateway.address).wait_for_ledger(0)
+
+
+def test_a_dataset_names_its_running_change_and_calls_no_erasure_complete_meanwhile(site, monkeypatch):
+    dataset = site.cluster.dataset("erased")
+    dataset.add(week(0), modes=TAP_MODES, no_key=True)
+    dataset.erase({"card": ["C000001"]})
+    eventually(lambda: "erasure: complete" in site.run("viewer", "dataset", "show", "erased").stdout)
+    send = Uploader.send_lists
+
+    async def then_stop(*own):
+        sent = await send(*own)
+        await asyncio.to_thread(site.cluster.down)
+        return sent
+
+    monkeypatch.setattr(Uploader, "send_lists", then_stop)
+    try:
+        with pytest.raises(Stalled):
+            dataset.erase({"card": ["C000002"]}, stall_timeout=1)
+        (job,), said = dataset.show().changing, site.run("viewer", "dataset", "show", "erased").stdout
+        assert f"under way: dataset erase, as job {job}" in said and f"pending on job {job}" in said
+    finally:
+        Cluster.up(site.folder / "cluster").close()

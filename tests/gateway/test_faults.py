@@ -211,7 +211,7 @@ def test_a_request_from_another_site_is_refused(site):
     form = {"Content_Type": "application/x-www-form-urlencoded"}
     signed_in = site.gateway.request("POST", "/sign-in", body=f"token={site.tokens['analyst']}", **form)
     cookie, *flags = signed_in.headers["Set-Cookie"].split("; ")
-    assert {"HttpOnly", "SameSite=Strict"} <= set(flags) and signed_in.headers["Location"] == "/"
+    assert {"HttpOnly", "SameSite=Strict"} <= set(flags) and signed_in.headers["Location"] == "./"
     fit, before = (
         {"body": "dataset=taps&rank=1&ticket=" + repr(time.time()), "Cookie": cookie} | form,
         job_count(site),

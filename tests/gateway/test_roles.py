@@ -71,6 +71,8 @@ PAGES = {
     ("GET", "/jobs/{job}/changes"): ALL,
     ("GET", "/fit"): ANALYSTS,
     ("POST", "/fit"): ANALYSTS,
+    ("POST", "/"): ALL,
+    ("GET", "/sign-in"): ALL,
     ("POST", "/sign-in"): ALL,
     ("POST", "/sign-out"): "xxxxxx",
 }

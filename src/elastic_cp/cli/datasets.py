@@ -184,6 +184,8 @@ def _rows(count: int | None) -> str:
 
 
 def _notes(facts: "DatasetFacts") -> Iterator[str]:
+    for job, kind in facts.changing.items():
+        yield f"under way: dataset {kind}, as job {job}"
     if not facts.confirmed:
         yield "note: no coordinator has confirmed its copies and erasures; ask again in a moment"
     if facts.copies.out_of_reach:

@@ -2,9 +2,9 @@
 
 import os
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
-from datetime import date, time, timedelta
+from datetime import date, time
 from pathlib import Path
 from typing import Any, TypedDict
 
@@ -44,9 +44,13 @@ def conditions(given: Any) -> list[Condition]:
     else:
         texts = filter(None, [given] if isinstance(given, str) else given)
         found = [_parsed(each) if isinstance(each, str) else each for each in texts]
-    if sum(len(each["labels"]) for each in found) > MOST_LISTED:
-        raise InputError(f"--where takes up to {MOST_LISTED:,} labels; filter the input instead")
+    _check_count(sum(len(each["labels"]) for each in found))
     return found
+
+
+def _check_count(labels: int) -> None:
+    if labels > MOST_LISTED:
+        raise InputError(f"--where takes up to {MOST_LISTED:,} labels; filter the input instead")
 
 
 def _parsed(text: str) -> Condition:
@@ -70,24 +74,40 @@ def _condition(name: str, keeps: bool, given: Any) -> Condition:
     column, _, part = name.rpartition(":")
     if is_time := bool(column and part in _EXAMPLES):
         texts = (text for text in labels if not text.startswith("#"))
-        labels = list(map(str, sorted({each for text in texts for each in _times(name, part, text)})))
+        labels = [_spelled(part, number) for number in _union(_times(name, part, text) for text in texts)]
     if not labels and (keeps or not is_file):
         raise InputError(f"--where {name} names no label")
     is_list = not is_time and (is_file or is_respelled or len(labels) > MOST_NAMED)
     return Condition(name=name, keeps=keeps, labels=labels, is_list=is_list)
 
 
-def _times(name: str, part: str, text: str) -> Iterator[Any]:
-    """The labels that one item stands for, which may be a range."""
+def _times(name: str, part: str, text: str) -> range:
+    """The labels that one item stands for, by their numbers."""
     first, _, last = text.partition(_RANGE)
     start, stop = (_time(part, each.strip()) for each in (first, last if _RANGE in text else first))
     if start is None or stop is None or start > stop:
         raise InputError(f"--where {name} takes {_EXAMPLES[part]}, or a rising range A..B, not {text!r}")
+    if part == "month":
+        return range(12 * start.year + start.month - 1, 12 * stop.year + stop.month)
     if isinstance(start, int):
-        yield from range(start, stop + 1)
-        return
-    days = (start + timedelta(step) for step in range((stop - start).days + 1))
-    yield from (day for day in days if _time(part, str(day)))
+        return range(start, stop + 1)
+    return range(start.toordinal(), stop.toordinal() + 1, 7 if part == "week" else 1)
+
+
+def _union(ranges: Iterable[range]) -> list[int]:
+    """In order. A range that is too long is refused before it is spelled out."""
+    numbers: list[int] = []
+    for own in sorted(ranges, key=lambda each: each.start):
+        rest = range(max(own.start, numbers[-1] + own.step), own.stop, own.step) if numbers else own
+        _check_count(len(numbers) + len(rest))
+        numbers += rest
+    return numbers
+
+
+def _spelled(part: str, number: int) -> str:
+    if part == "month":
+        return str(date(number // 12, number % 12 + 1, 1))
+    return str(date.fromordinal(number) if part in ("date", "week") else number)
 
 
 def _time(part: str, text: str) -> Any:

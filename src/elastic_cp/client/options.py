@@ -159,7 +159,8 @@ def checked(rank: int, options: Options) -> dict[str, Any]:
         if name in _RANGES and value is not None:
             least, most = _RANGES[name]
             if not least <= values[name] <= most:
-                raise InputError(f"{flag} must be from {least:,} to {most:,}, not {value}")
+                allowed = f"from {least:,} to {most:,}" if most < math.inf else f"at least {least:,}"
+                raise InputError(f"{flag} must be {allowed}, not {value}")
     for name, least in (("grid", 1), ("shape", 0)):
         if not all(least <= number < 2**63 for number in values.get(name) or ()):
             raise InputError(f"--{name} needs numbers of {least} or more that fit in 63 bits")

@@ -4,22 +4,29 @@ import hashlib
 import time
 from collections.abc import Sequence
 from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
 from elastic_cp import submissions
 from elastic_cp.client.api.cluster import Cluster
+from elastic_cp.client.api.own_files import CHOOSE
 from elastic_cp.client.options import parse_age
+from elastic_cp.client.remote import wire
 from elastic_cp.errors import InputError
 from elastic_cp.gateway.headcounts import Headcounts
+from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_ended
 from elastic_cp.protocol.core.datasets import named_by
 from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tokens import Token
-from elastic_cp.tensor.input.files import whole_content
+from elastic_cp.protocol.core.wording import some
+from elastic_cp.protocol.listing.messages import ListInputs
+from elastic_cp.tensor.input.files import local_files, whole_content
+from elastic_cp.tensor.input.zones import ZoneRules, disagreement, rules_for
 from elastic_cp.tensor.source import InputFile, InputOptions
 
 
@@ -81,6 +88,8 @@ class ActingCluster(Cluster):
     """Its jobs are the token's, and have the client's paths for the files under `uploads`."""
 
     _control: _ActingControl
+    disputed: tuple[str, ...] = ()
+    """The time zones for which the client has other rules."""
 
     def __init__(self, shared: Cluster, token: Token, uploads: str, counts: Headcounts) -> None:
         vars(self).update(vars(shared), _filter_labels=shared._filter_labels)
@@ -95,6 +104,38 @@ class ActingCluster(Cluster):
                 self._control.counts.require(dataset, self._with_zone_rules(self._control, options, dataset))
             )
         return super().query(paths, options, *more, **named)
+
+    def rules_for(self, zone: str | None) -> ZoneRules:
+        rules = replace(rules_for(zone), disputed=self.disputed)
+        if zone and (why := disagreement(zone, rules)):
+            raise InputError(why)
+        return rules
+
+    def _with_zone_rules(self, control: Control, options: InputOptions, dataset: str | None) -> InputOptions:
+        own = super()._with_zone_rules(control, options, dataset).zone_rules
+        return replace(options, zone_rules=self.rules_for(own.name if own else None))
+
+    def whole_input(self, sent: wire.Input, files: Sequence[wire.File]) -> wire.Input:
+        """An operator's machine may have only a part of a data folder. The nodes then read their own."""
+        names = {own.name.removeprefix(wire.UPLOADS) for own in files}
+        if names.issuperset(sent.paths) or self.config.data_folders == ():
+            return sent
+        nodes, request = self._run(self._control.nodes()), ListInputs(tuple(sent.paths), only_allowed=True)
+        found = self._run(
+            input_discovery.find(
+                self._control, nodes, request, lambda own: len(own.outside) == len(sent.paths)
+            )
+        )
+        theirs = {own.file.path: own.file.fingerprint for own in found.sources}
+        uploads = Path(self._control._uploads)
+        if not (more := sorted(theirs.keys() - names)) and not found.unknown:
+            return sent
+        for file in local_files([str(wire.within(uploads, own[1:])) for own in sent.paths]):
+            if theirs.get(path := file.path.removeprefix(str(uploads))) != file.fingerprint:
+                rest = f"have {some(more, 1)}" if more else f"may have more, on {some(found.unknown)}"
+                said = f"only this machine has this {path}, and only the cluster's machines {rest}"
+                raise InputError(f"{said}. Choose: {CHOOSE}")
+        return wire.Input(sent.paths)
 
     def note_table(self) -> None:
         """The files that it adds to a dataset were a table in the client's memory."""

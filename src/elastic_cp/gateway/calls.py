@@ -15,6 +15,7 @@ from contextvars import ContextVar, copy_context
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+import tzdata
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -79,7 +80,7 @@ class Calls:
     async def answer(self, request: web.Request) -> web.StreamResponse:
         name, response = request.match_info["name"], web.StreamResponse()
         response.content_type = "application/x-ndjson"
-        secret = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        secret = wire.bearer_in(request.headers)
 
         async def send(data: bytes) -> None:
             async with asyncio.timeout(CLIENT_SILENCE_S):
@@ -114,7 +115,8 @@ class Calls:
         folder: Path,
         send: Callable[[bytes], Awaitable[None]],
     ) -> None:
-        note_call(name, call := await (body := _Body(request)).call())
+        line = await (body := _Body(request)).line()
+        call = await self.aside(lambda: _call_in(name, line))
         work: Callable[[Session], tickets.Answer] = Session.run
         if name.partition(".")[0] == wire.HELLO:
             hello = functools.partial(self.hello, token, name.partition(".")[2], call)
@@ -148,12 +150,16 @@ class Calls:
                         raise ConnectionAbortedError from None
                     await send(chunk)
 
+    async def aside(self, work: Callable[[], T]) -> T:
+        """For reading what a user has sent, during which the loop must serve everybody else."""
+        return await asyncio.wrap_future(self._threads.submit(copy_context().run, work))
+
     def hello(self, token: Token, name: str, call: Call) -> wire.Hello:
         """It blocks. A call that the token may not make is refused when it comes, and recorded then."""
         ticket: str | float = time.time()
         if name in wire.TICKETED and token.has_role(rules.RULES[name].role):
             ticket = self._cluster._run(tickets.issue(self._cluster._control, token, name, call))
-        return wire.Hello(token.name, token.role, token.sees_labels, ticket)
+        return wire.Hello(token.name, token.role, token.sees_labels, ticket, tzdata.__version__)
 
     @contextlib.contextmanager
     def folder(self) -> Iterator[Path]:
@@ -231,7 +237,7 @@ class Calls:
             if event != latest:  # A client shows the last status again at each heartbeat.
                 pass_on(latest := event)
 
-        session = Session(self._cluster, self._counts, token, name, call, folder, tell)
+        session: Session
 
         def once(cluster: Cluster, name: str, call: Call) -> tickets.Answer:
             nonlocal session
@@ -239,6 +245,10 @@ class Calls:
             return session.run()
 
         def run() -> T:
+            nonlocal session
+            session = Session(self._cluster, self._counts, token, name, call, folder, tell)
+            if rules.RULES[name].is_audited:  # A page's other calls are only its means.
+                note_call(name, call)
             _listener.set(pass_on)
             notes.listener.set(lambda text, kind: pass_on(Event(warning=(kind.__name__, text))))
             try:
@@ -260,8 +270,6 @@ class Calls:
                     raise InputError(f"an argument of {name} is missing, or of the wrong type") from None
                 raise ElasticError(f"the gateway failed with {type(error).__name__}; see its log") from None
 
-        if rules.RULES[name].is_audited:  # A page's other calls are only its means.
-            note_call(name, call)
         self._work_in[folder] = thread = self._threads.submit(copy_context().run, run)
         running = asyncio.wrap_future(thread)
         try:
@@ -287,14 +295,19 @@ class _Body:
         self._ahead = chunk[most:]
         return chunk[:most]
 
-    async def call(self) -> Call:
+    async def line(self) -> bytes:
         line, is_whole = bytearray(), b""
         while not is_whole and (chunk := await self.read(wire.CHUNK_BYTES)):
             own, is_whole, self._ahead = chunk.partition(b"\n")
             line += own
             if len(line) > LONGEST_CALL_BYTES:
                 raise TooLarge(f"a call takes up to {LONGEST_CALL_BYTES >> 20} MiB, besides its files")
-        try:
-            return wire.parsed(bytes(line) or b"{}", Call)
-        except ValueError as error:
-            raise InputError(f"the call is malformed: {error}") from None
+        return bytes(line)
+
+
+def _call_in(name: str, line: bytes) -> Call:
+    try:
+        note_call(name, call := wire.parsed(line or b"{}", Call))
+    except ValueError as error:
+        raise InputError(f"the call is malformed: {error}") from None
+    return call

@@ -1,13 +1,20 @@
-"""What a browser gets. A page makes its calls as the commands do, under the same rules."""
+"""What a browser gets. A page makes its calls as the commands do, under the same rules.
+
+Every address is relative, and so is the cookie's path, since a proxy may serve the pages under a prefix.
+"""
 
 import asyncio
 import base64
 import dataclasses
 import hashlib
+import re
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from elastic_cp.client.api import changes as changes_api
 from elastic_cp.client.api.datasets import DatasetFacts
@@ -15,12 +22,13 @@ from elastic_cp.client.filters import conditions
 from elastic_cp.client.monitor.dashboard import REFRESH_S, Detail, Snapshot, Snapshots
 from elastic_cp.client.monitor.metrics import exposition, of_resources
 from elastic_cp.client.pages.html_pages import CONTENT_POLICY, render
-from elastic_cp.client.remote.wire import HELLO, Call
+from elastic_cp.client.remote.wire import HELLO, Call, bearer_in
+from elastic_cp.client.status import Status
 from elastic_cp.errors import ElasticError, Forbidden, InputError
 from elastic_cp.gateway import rules, withholding
 from elastic_cp.gateway.calls import Calls, status_of
 from elastic_cp.gateway.gate import SignedOut
-from elastic_cp.gateway.session import Session
+from elastic_cp.gateway.session import PAGE_PATIENCE_S, Session
 from elastic_cp.protocol.core.datasets import PREFIX
 from elastic_cp.protocol.core.tokens import Token
 
@@ -32,6 +40,7 @@ POLICY = f"{CONTENT_POLICY}; script-src 'sha256-{_SCRIPT_HASH}'; connect-src 'se
 """Only the script that renews the page may run. Reloading it instead would clear the reader's selection."""
 COOKIE = "elastic-cp-token"
 _MOST_ROWS = 500
+_LINKED = re.compile(r"fit|jobs/[\w-]+/(report|changes)", re.ASCII)
 
 
 def status_page(now: Snapshot, **more: object) -> web.Response:
@@ -49,8 +58,9 @@ def _page(text: str, status: int = 200) -> web.Response:
 
 
 def _plain(
-    title: str, holder: Token | None, error: ElasticError | None = None, **more: object
+    request: web.Request, title: str, holder: Token | None, error: ElasticError | None = None, **more: object
 ) -> web.Response:
+    more |= {"root": "../" * (request.rel_url.raw_path.count("/") - 1), "here": request.path[1:]}
     text = render("gateway.html", POLICY, title=title, holder=holder, trouble=error and str(error), **more)
     return _page(text, status_of(error) if error else 200)
 
@@ -70,44 +80,58 @@ class Pages:
         return [
             *(web.get(path, self._signed_in(page), allow_head=False) for path, page in pages.items()),
             web.post("/fit", self._signed_in(self._fit)),
-            web.post("/sign-in", self._sign_in),
+            *(web.post(path, self._sign_in) for path in ("/", "/sign-in")),
+            web.get("/sign-in", self._signed_in(self._status), allow_head=False),
             web.post("/sign-out", self._sign_out),
         ]
 
     def _signed_in(self, page: _Page) -> Callable[[web.Request], Awaitable[web.Response]]:
         async def guarded(request: web.Request) -> web.Response:
-            bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
-            secret, token = bearer or request.cookies.get(COOKIE, ""), None
+            secret, token = bearer_in(request.headers) or request.cookies.get(COOKIE, ""), None
             try:
                 with self._calls.gate.place(token := await self._calls.gate.holder(secret)):
                     response = await page(request, token)
                 await self._calls.gate.holder(secret)
                 return response
             except SignedOut as error:
-                (response := _plain("Sign in", None, error if secret else None)).set_status(401)
+                (response := _plain(request, "Sign in", None, error if secret else None)).set_status(401)
                 return response
             except ElasticError as error:
-                return _plain("That did not work", token, error)
+                refresh_s = REFRESH_S * (page == self._status)  # It recovers by itself.
+                return _plain(request, "That did not work", token, error, refresh_s=refresh_s)
 
         return guarded
 
     async def _sign_in(self, request: web.Request) -> web.Response:
-        secret = str((await request.post()).get("token", "")).strip()
+        form = await request.post()
+        secret, then = (str(form.get(name, "")).strip() for name in ("token", "then"))
+        then, scope = then if _LINKED.fullmatch(then) else "", ""  # A browser then takes the form's folder.
         try:
             await self._calls.gate.holder(secret)
         except ElasticError as error:
-            return _plain("Sign in", None, error)
-        response = _to_status()
+            return _plain(request, "Sign in", None, error, then=then)
+        seen = re.sub(r"\w+://[^/]*|[?#].*", "", request.headers.get("Referer", ""))
+        if seen and not (then or seen.endswith(("/", "/sign-in", "/metrics", "/report", "/changes"))):
+            scope = quote(seen, "/%")  # A proxy serves `/cp` as `/cp/`, and that folder is the whole host.
+            then = scope.rpartition("/")[2] + "/"
+        response = _to(then)
         is_secure = request.secure or request.headers.get("Origin", "").startswith("https:")
-        response.set_cookie(COOKIE, secret, httponly=True, samesite="Strict", secure=is_secure)
+        response.set_cookie(COOKIE, secret, path=scope, httponly=True, samesite="Strict", secure=is_secure)
         return response
 
     async def _sign_out(self, _: web.Request) -> web.Response:
-        (response := _to_status()).del_cookie(COOKIE)
+        (response := _to("")).del_cookie(COOKIE, path="")
         return response
 
     async def _snapshot(self, token: Token) -> Snapshot:
         now = await self._snapshots.latest()
+
+        def with_reason(job: Status) -> Status:
+            is_told = job.job in now.refusals and job.submitter == token.name
+            return replace(job, reason=now.refusals[job.job]) if is_told else job
+
+        details = [dataclasses.replace(own, status=with_reason(own.status)) for own in now.details]
+        now = dataclasses.replace(now, details=details)
         if token.sees_labels:
             return now
         details = [
@@ -119,8 +143,9 @@ class Pages:
         datasets = await asyncio.to_thread(self._calls.shown_datasets, now.datasets)
         return dataclasses.replace(now, jobs=jobs, details=details, datasets=datasets)
 
-    async def _status(self, _: web.Request, token: Token) -> web.Response:
-        return status_page(await self._snapshot(token), holder=token)
+    async def _status(self, request: web.Request, token: Token) -> web.Response:
+        has_all = "all" in request.query
+        return status_page(await self._snapshot(token), holder=token, root="", has_all=has_all)
 
     async def _metrics(self, _: web.Request, token: Token) -> web.Response:
         return metrics_page(await self._snapshot(token))
@@ -160,7 +185,7 @@ class Pages:
 
         job = request.match_info["job"]
         found = await self._run(token, "job.export", Call(job), compare)
-        return _plain(f"What changed in job {job}", token, most_rows=_MOST_ROWS, **found)
+        return _plain(request, f"What changed in job {job}", token, most_rows=_MOST_ROWS, **found)
 
     async def _fit_form(
         self,
@@ -172,23 +197,40 @@ class Pages:
         rules.admit(token, "cluster.submit")
         names = [each.name for each in await self._value(token, "cluster.datasets", Call())]
         datasets = [await self._value(token, "dataset.show", Call(name)) for name in names]
-        form = form or (_suggested(datasets[0]) if datasets else {})
+        named = (form or request.query).get("dataset")
+        chosen = next((own for own in datasets if own.name == named), datasets[0] if datasets else None)
+        form = form or (_suggested(chosen) if chosen else {})
         hello = await self._run(
             token, HELLO, Call(), lambda _: self._calls.hello(token, "cluster.submit", Call())
         )
-        return _plain("Start a fit", token, error, datasets=datasets, form=form, ticket=hello.ticket)
+        shown = {"datasets": datasets, "chosen": chosen, "form": form, "ticket": hello.ticket}
+        return _plain(request, "Start a fit", token, error, **shown)
 
     async def _fit(self, request: web.Request, token: Token) -> web.Response:
         form = {name: str(value).strip() for name, value in (await request.post()).items()}
         try:
-            await self._value(token, "cluster.submit", _submission(form))
+            job = await self._value(
+                token, "cluster.submit", await self._calls.aside(lambda: _submission(form))
+            )
+            await self._await_the_load(token, job)
         except ElasticError as error:
             return await self._fit_form(request, token, form, error)
-        return _to_status()
+        return _to("")
+
+    async def _await_the_load(self, token: Token, job: str) -> None:
+        """Only the nodes can find fault with some entries. If that takes long, the status page tells."""
+        deadline = time.monotonic() + PAGE_PATIENCE_S
+        while time.monotonic() < deadline:
+            status = await self._value(token, "job.status", Call(job))
+            if status.bad_input:
+                raise InputError(status.reason)
+            if status.state not in ("queued", "loading"):
+                return
+            await asyncio.sleep(0.2)
 
 
-def _to_status() -> web.Response:
-    return web.Response(status=303, headers={"Location": "/"})
+def _to(page: str) -> web.Response:
+    return web.Response(status=303, headers={"Location": f"./{page}"})
 
 
 def _suggested(dataset: DatasetFacts) -> dict[str, str]:

@@ -135,4 +135,6 @@ def words_in(value: Any) -> set[str]:
         return words_in([*value, *value.values()])
     if isinstance(value, list):
         return {word for each in value for word in words_in(each)}
+    if isinstance(value, int | float):  # As a message is masked, piece by piece.
+        return set(str(value).split("."))
     return {value, value.removeprefix(PREFIX)} if isinstance(value, str) else set()

@@ -28,6 +28,7 @@ _HEADERS = {
     "Cache-Control": "no-store",
     "Content-Security-Policy": f"{pages.POLICY}; frame-ancestors 'none'",
     "Referrer-Policy": "no-referrer",
+    "X-Accel-Buffering": "no",  # Or nginx holds the heartbeats back.
     "X-Content-Type-Options": "nosniff",
 }
 _LARGEST_FORM_BYTES = 1 << 16
@@ -49,8 +50,7 @@ def dashboard(cluster: Cluster) -> web.Application:
     token, snapshots = token_for(cluster.config).encode(), Snapshots(cluster)
 
     async def page(request: web.Request) -> web.Response:
-        bearer = request.headers.get("Authorization", "").removeprefix("Bearer ")
-        offered = request.query.get("token") or bearer
+        offered = request.query.get("token") or wire.bearer_in(request.headers)
         if not hmac.compare_digest(offered.encode(errors="replace"), token):
             raise web.HTTPUnauthorized(headers={"WWW-Authenticate": "Bearer"}, text="the token is needed\n")
         now = await snapshots.latest()

@@ -43,9 +43,12 @@ from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.tokens import Token
 from elastic_cp.protocol.jobs.edits import existing
 from elastic_cp.tensor.input.inspection import Inspection
+from elastic_cp.tensor.input.zones import disputed_by
 
 MOST_RIDERS_FETCHED = 1_000_000
 """Of more, a stripped result is made without their rows. It then cannot count each component's members."""
+PAGE_PATIENCE_S = 3.0
+"""With a cluster that stalls, and for a new job to find fault with a form's entries."""
 _CLASSES = {"cluster": Cluster, "job": Job, "dataset": Dataset}
 _TABLE = "table.parquet"
 
@@ -100,6 +103,11 @@ class Session:
             self._cluster.note_question()
         function = getattr(_CLASSES[kind], name) if kind else FUNCTIONS[name]
         is_operator, declared = self._token.role == "operator", parameters_of(function)
+        self._cluster.disputed = disputed_by(self._call.zones)
+        for own in given if is_operator and "upload" not in given else ():
+            if wire.KINDS.get(own) == "input" and (sent := typed(own, given[own], wire.Input)).is_sent:
+                whole = self._cluster.whole_input(sent, self._call.files) if not sent.is_table else sent
+                given[own], self._is_of_own_files = whole, self._is_of_own_files and whole.is_sent
         unpacking = Unpacking(
             self._folder, self._call.files, self._cluster.config.data_folders, is_operator, self._named_result
         )
@@ -108,6 +116,8 @@ class Session:
             self._check_own_jobs(arguments)
         if not self._token.sees_labels:
             self._check_privacy(arguments)
+        if rule.reads_uploads_here and (result := arguments.get("result")):
+            self._cluster.rules_for(result.summary.options.get("timezone"))
         is_sent = any(each.is_sent for each in unpacking.inputs)
         if any(each.is_table for each in unpacking.inputs):
             self._cluster.note_table()
@@ -287,7 +297,7 @@ class Session:
 
     def _copy_and_source(self, job: str) -> tuple[Result, Result]:
         """For a page: the stripped result, and the one that its counts may come from."""
-        whole, of_other_dates = self._whole(job, None, STALL_TIMEOUT_S)
+        whole, of_other_dates = self._whole(job, None, PAGE_PATIENCE_S)
         copy = whole.strip(self._new_folder(job), omit=of_other_dates)
         return copy, copy if of_other_dates else whole
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from elastic_cp import objects
 from elastic_cp.client.api.bridge import Bridge
 from elastic_cp.client.api.job import Job
+from elastic_cp.client.api.statuses import kind_of_change
 from elastic_cp.client.input_names import paths_in
 from elastic_cp.client.options import Location, Options, checked, checked_date, with_list_read
 from elastic_cp.client.status import OnStatus
@@ -19,8 +20,8 @@ from elastic_cp.errors import STALL_TIMEOUT_S, InputError, LargeDrop
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.datasets import dataset_record, dataset_state, delete_dataset
-from elastic_cp.protocol.core import drops
-from elastic_cp.protocol.core.dataset_states import DatasetState
+from elastic_cp.protocol.core import drops, traces
+from elastic_cp.protocol.core.dataset_states import DatasetState, Pending
 from elastic_cp.protocol.core.datasets import PREFIX, Change, Changed, DatasetRecord, checked_name, named_by
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.tensor.days.calendar import date_of
@@ -48,6 +49,7 @@ class DatasetFacts(DatasetState, frozen=True, kw_only=True):
     erased_in: int | None
     erased_rows: int
     rows_by_day: dict[str, int]
+    changing: dict[str, str] = msgspec.field(default_factory=dict)
 
 
 Submit = Callable[[Spec, bool | None, float], Job]
@@ -209,7 +211,16 @@ class Dataset:
         self._run(delete_dataset(self._control, self.name, keeps_erasures=not forget_erasures))
 
     def show(self) -> DatasetFacts:
+        jobs, _ = self._run(self._control.registry.readable_jobs())  # First, so that no change falls between.
+        changing = {
+            job.id: kind_of_change(job.spec.add or job.spec)
+            for job in traces.changes_of(self.name, jobs.values())
+            if job.spec and job.change and not (job.ended or job.is_committed or job.change.dry_run)
+        }
         record, state = self._run(dataset_state(self._control, self.name))
+        if erasing := [job for job in changing if changing[job] == "erase"]:
+            earlier = state.erasure or Pending((), ())
+            state = replace(state, erasure=replace(earlier, jobs=tuple(sorted({*earlier.jobs, *erasing}))))
         assert record.schema
         days = {date_of(day): rows for day, rows in sorted(record.rows_by_day.items()) if rows}
         days = days if (dated := record.schema.dated_mode) else {}
@@ -230,6 +241,7 @@ class Dataset:
             erased_in=record.erased_in or None,
             erased_rows=record.erased_rows.rows,
             rows_by_day={str(day): rows for day, rows in days.items()},
+            changing=changing,
         )
 
     def _record(self) -> DatasetRecord:

@@ -244,7 +244,8 @@ def _forward(
 
     with contextlib.ExitStack() as stack:
         parcel = Parcel(sent, bool(hello and hello.sees_labels), stack)
-        call = _sendable(wire.Call(of, parcel.arguments, hello.ticket if hello else None))
+        zones = parcel.zones(hello.tzdata) if hello else {}
+        call = _sendable(wire.Call(of, parcel.arguments, hello.ticket if hello else None, zones=zones))
         answer = connection.call(name, call, parcel.files, patience_s, on_event, on_reply)
     for kind, text in dict.fromkeys(notes):
         warn(text, getattr(sys.modules["elastic_cp"], kind, UserWarning), stacklevel=3)

@@ -28,7 +28,7 @@ from elastic_cp.tensor.source import InputFile
 
 START_PATIENCE_S = 30.0
 """For this machine's own nodes, since a timer may start a command beside them."""
-_CHOOSE = "--upload fits this machine's files alone, and --no-upload the cluster's"
+CHOOSE = "--upload fits this machine's files alone, and --no-upload the cluster's"
 
 
 class OnlyHere(InputError):
@@ -111,7 +111,7 @@ class Comparison:
             if time.monotonic() >= deadline:
                 raise ElasticError(
                     f"the nodes lack {some(lacking, 1)}, but those on this machine do not answer. "
-                    f"Start {some(own)}, or choose: {_CHOOSE}"
+                    f"Start {some(own)}, or choose: {CHOOSE}"
                 )
             time.sleep(1.0)
         return found
@@ -153,7 +153,7 @@ class Comparison:
                 continue
             if local_files([theirs.path])[0].fingerprint != theirs.fingerprint:
                 there = some(sorted(source.machines or ())) or "the cluster's"
-                raise differs(theirs.path, "this machine", there, f". {_CHOOSE}")
+                raise differs(theirs.path, "this machine", there, f". {CHOOSE}")
         return found
 
     def _lacking(self, found: Found) -> list[str]:
@@ -173,7 +173,7 @@ class Comparison:
         elif found.unknown or not all(map(_is_seen_here, found.verdict.unseen.values())):
             raise ElasticError(
                 f"the nodes lack {some(lacking, 1)}, but it is not sent, since {some(found.waited_for())} "
-                f"may hold more of the input and cannot tell{found.why()} ; mend that, or choose: {_CHOOSE}"
+                f"may hold more of the input and cannot tell{found.why()} ; mend that, or choose: {CHOOSE}"
             )
         else:
             self._refuse_unsearched(patterns, declared, found)
@@ -210,7 +210,7 @@ class Comparison:
             raise InputError(
                 f"only this machine has {some(lacking, 1)}, and only the cluster's machines have "
                 f"{some(more, 1)}. Copy what they lack into a data folder on one of them, and name it there. "
-                f"Or choose: {_CHOOSE}"
+                f"Or choose: {CHOOSE}"
             )
 
 

@@ -16,7 +16,7 @@ from elastic_cp.protocol.access.sights import Sight
 from elastic_cp.protocol.core.bare_paths import bare_text
 from elastic_cp.protocol.core.headcount import why_withheld
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import ACTIVE, JobRecord
+from elastic_cp.protocol.core.records import ACTIVE, JobRecord, Spec
 from elastic_cp.protocol.core.tasks import both, every, now
 from elastic_cp.protocol.jobs.messages import Look
 
@@ -134,18 +134,7 @@ async def _status(control: Control, sight: Sight, alive: Sequence[Member] | None
         bytes_exchanged=saved.bytes_exchanged if saved else 0,
     )
     if change := record.spec.change:
-        kind = (
-            "add"
-            if record.spec.inputs
-            else "erase"
-            if change.erases or change.clears
-            else "unload"
-            if change.unloads
-            else "reopen"
-            if change.reopens
-            else "drop"
-        )
-        status = replace(status, dataset=change.dataset, change=kind)
+        status = replace(status, dataset=change.dataset, change=kind_of_change(record.spec))
     if (changed := record.changed) and (record.is_added or not record.spec.add):
         counts = {name: count for name, count in msgspec.structs.asdict(changed).items() if name != "job"}
         status = replace(status, dataset_version=changed.version, changed=counts)
@@ -187,3 +176,10 @@ async def _status(control: Control, sight: Sight, alive: Sequence[Member] | None
         return status
     is_known = record.state == "stalled" and trouble != sights.NO_NODES
     return replace(status, state="stalled", reason=status.reason if is_known and status.reason else trouble)
+
+
+def kind_of_change(spec: Spec) -> str:
+    change = spec.change
+    assert change
+    kinds = {"add": spec.inputs, "erase": change.erases or change.clears, "unload": change.unloads}
+    return next((kind for kind in kinds if kinds[kind]), "reopen" if change.reopens else "drop")

@@ -16,7 +16,7 @@ from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.api.machines import Machine
 from elastic_cp.client.pages.html_pages import Curve, fit_curve
 from elastic_cp.client.results.summary import Event, without_paths
-from elastic_cp.client.status import Node, Status
+from elastic_cp.client.status import Node, Status, too_few_machines
 from elastic_cp.client.time_left import FitPace, TimeLeft
 from elastic_cp.client.wording import in_natural_order
 from elastic_cp.errors import ElasticError, InputError
@@ -60,6 +60,8 @@ class Snapshot:
     deleted: Sequence[Timing] = ()
     own_estimates: Mapping[str, float | None] = field(default_factory=dict)
     """By job, the seconds left by its own pace."""
+    refusals: Mapping[str, str | None] = field(default_factory=dict)
+    """By job, why its input was refused. That may quote a label, so `jobs` lack it."""
 
     @property
     def fits_left(self) -> dict[str, float]:
@@ -105,7 +107,7 @@ def take_snapshot(
     cluster: Cluster, paces: dict[str, TimeLeft] | None = None, fit_paces: dict[str, FitPace] | None = None
 ) -> Snapshot:
     """The paces are kept from one snapshot to the next."""
-    jobs: list[Status] = []
+    jobs, listed = list[Status](), list[Status]()
     details, nodes, machines, datasets, trouble = [], [], [], [], None
     left: dict[str, float | None] = {}
     notes: list[str] = []
@@ -124,14 +126,16 @@ def take_snapshot(
         for status in [*active, *reversed(ended[-_ENDED_JOBS_SHOWN:])]:
             with contextlib.suppress(InputError):  # It has been deleted since it was listed.
                 details.append(_detail(cluster, status))
-        notes = list(map(without_paths, overview.result()[1]))
+        notes = [*too_few_machines(all_nodes.result()), *map(without_paths, overview.result()[1])]
         nodes = sorted(all_nodes.result(), key=lambda node: (node.alive, in_natural_order(node.id)))
         machines, datasets = all_machines.result(), all_datasets.result()
         deleted = cluster.timings() if any(job.state == "running" for job in jobs) else []
     except ElasticError as error:
         trouble = str(error)
     own = _own_estimates(jobs, sum(node.alive for node in nodes), {} if fit_paces is None else fit_paces)
-    return Snapshot(time.time(), jobs, details, nodes, trouble, machines, datasets, left, notes, deleted, own)
+    refusals = {job.job: job.reason for job in listed if job.bad_input}
+    parts = machines, datasets, left, notes, deleted, own, refusals
+    return Snapshot(time.time(), jobs, details, nodes, trouble, *parts)
 
 
 def _seconds_left(jobs: Sequence[Status], paces: dict[str, TimeLeft]) -> dict[str, float | None]:

@@ -3,10 +3,8 @@
 import contextlib
 import functools
 import http.client
-import ipaddress
 import os
 import random
-import socket
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -15,9 +13,11 @@ from typing import TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
+import urllib3
 from msgspec.structs import replace
 
-from elastic_cp.client.remote import wire
+from elastic_cp.client.notes import warn
+from elastic_cp.client.remote import link, wire
 from elastic_cp.client.remote.wire import Call, Event, File, Hello, Reply
 from elastic_cp.errors import ElasticError, Forbidden, InputError, Stalled
 
@@ -25,7 +25,9 @@ T = TypeVar("T")
 
 PATIENCE_S = 30.0
 SILENCE_S = 10 * wire.HEARTBEAT_S
-_CONNECT_S = 3.0
+_LONGEST_DRAIN_S = 60.0, 600.0
+"""The bounds of the patience with an upload that is on its way, while its gateway answers other calls."""
+_MOST_FRESH_STARTS = 4
 _RETRY_S = 0.25
 _LONGEST_LINE_BYTES = 1 << 28
 _TRY_AGAIN = (429, 502, 503, 504)
@@ -40,17 +42,21 @@ class _CutOff(Exception):
         self.wait_s = wait_s
 
 
+class _Distrusted(_CutOff):
+    pass
+
+
 class Connection:
     """It keeps no socket between calls, so threads and forked processes may share it."""
 
     def __init__(self, addresses: str, on_stall: Callable[[str], None] | None = None) -> None:
         self.addresses, self._on_stall = addresses, on_stall
-        self._urls = [_checked(each.strip()) for each in addresses.split(",")]
+        self._urls = [link.checked(each.strip()) for each in addresses.split(",")]
         self._turn = random.randrange(len(self._urls))
         self._token = os.environ.get(wire.TOKEN_VARIABLE, "").strip()
         if not (self._token.isascii() and self._token.isprintable() and self._token):
             raise Forbidden(f"set {wire.TOKEN_VARIABLE} to the token that `elastic-cp token add` printed")
-        self._tls = _tls() if any(urlsplit(url).scheme == "https" for url in self._urls) else None
+        self._tls = link.tls() if any(urlsplit(url).scheme == "https" for url in self._urls) else None
 
     def hello(self, name: str, call: Call, patience_s: float) -> Hello:
         return self.call(f"{wire.HELLO}.{name}", call, {}, patience_s, lambda _: None, _as_hello)
@@ -64,98 +70,85 @@ class Connection:
         on_event: Callable[[Event], None],
         on_reply: Callable[[Reply, Save], T],
     ) -> T:
-        """Raises Stalled once no gateway has served for `patience_s`."""
+        """Raises Stalled after `patience_s` without progress.
+
+        An answer that begins is progress, until several in a row were cut off with their work lost.
+        """
         call = replace(call, files=[File.at(path, own) for own, path in files.items()])
-        failures, failing_since = 0, 0.0
+        failures, failing_since, fresh_starts, distrusted = 0, 0.0, 0, dict[str, str]()
         while True:
-            url = self._urls[(turn := self._turn) % len(self._urls)]
+            url, has_begun, goes_on = self._urls[(turn := self._turn) % len(self._urls)], False, False
             try:
-                with self._sent(url, name, call, files) as response:
-                    while not (event := _next_event(url, response)).reply:
-                        failures = 0
+                with self._sent(url, name, call, files, patience_s) as answer:
+                    while True:
+                        event, has_begun = _next_event(url, answer), True
+                        if event.reply:
+                            for reason in distrusted.values():
+                                warn(reason)
+                            goes_on = False
+                            return on_reply(event.reply, functools.partial(_save, url, answer))
+                        if event.status:  # A job outlasts its call, unless it answers a question.
+                            goes_on = not event.status.ended and wire.TICKETED.get(name) != "question"
                         if event.stall and self._on_stall:
                             self._on_stall(event.stall)
                         on_event(event)
-                    return on_reply(event.reply, functools.partial(_save, url, response))
             except _CutOff as cut:
-                failing_since = failing_since if failures else time.monotonic()
+                if isinstance(cut, _Distrusted):
+                    distrusted[url] = str(cut)
+                    if distrusted.keys() == set(self._urls):
+                        raise InputError(str(cut)) from None
+                fresh_starts = 0 if goes_on else fresh_starts + has_begun
+                if not failures or (has_begun and fresh_starts <= _MOST_FRESH_STARTS):
+                    failures, failing_since = 0, time.monotonic()
                 failures, self._turn = failures + 1, turn + 1
                 call = replace(call, attempt=call.attempt + 1)
                 if failures % len(self._urls):
                     continue
+                reason = str(cut)
+                if fresh_starts > _MOST_FRESH_STARTS:
+                    reason += f", and {fresh_starts} answers broke off; does a proxy limit a request's time?"
                 if time.monotonic() - failing_since >= patience_s:
-                    raise Stalled(str(cut)) from None
+                    raise Stalled(reason) from None
                 if self._on_stall and failures > len(self._urls):
-                    self._on_stall(str(cut))
+                    self._on_stall(reason)
                 time.sleep(max(cut.wait_s, _RETRY_S) * random.uniform(1, 2))
 
     @contextlib.contextmanager
     def _sent(
-        self, url: str, name: str, call: Call, files: Mapping[str, Path]
-    ) -> Iterator[http.client.HTTPResponse]:
-        parts, line = urlsplit(url), wire.line_of(call)
-        link = (
-            http.client.HTTPSConnection(parts.netloc, timeout=_CONNECT_S, context=self._tls)
-            if parts.scheme == "https"
-            else http.client.HTTPConnection(parts.netloc, timeout=_CONNECT_S)
-        )
+        self, url: str, name: str, call: Call, files: Mapping[str, Path], patience_s: float = 0.0
+    ) -> Iterator[link.Answer]:
+        line, request = wire.line_of(call), link.to(url, self._tls)
         size = len(line) + sum(file.size for file in call.files)
         headers = {"Authorization": f"Bearer {self._token}", "Content-Length": str(size)}
-        with contextlib.closing(link):
-            with _cut_off_at(url):
-                link.connect()
-                link.sock.settimeout(SILENCE_S)
-                link.request("POST", parts.path + wire.ROOT + name, line, headers)
-                with contextlib.suppress(
-                    ConnectionError, ssl.SSLEOFError
-                ):  # It may have refused, and says why.
+        with contextlib.closing(request):
+            with _cut_off_at(url), contextlib.ExitStack() as upload:
+                request.connect()
+                socket, request.timeout, on_progress = request.sock, SILENCE_S, lambda: None
+                if size > 1 << 16:
+                    request.timeout = sorted([patience_s, *_LONGEST_DRAIN_S])[1]
+                    answers = functools.partial(self._answers, url)
+                    silence_s = SILENCE_S * (1 + call.attempt // len(self._urls))  # The link may be full.
+                    on_progress = upload.enter_context(link.watched(request, answers, silence_s))
+                # It may have refused, and says why.
+                with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                    path = urlsplit(url).path + wire.ROOT + name
+                    request.request("POST", path, line, headers, preload_content=False)
                     for file in call.files:
-                        _send_file(link.sock, file, files[file.name])
-                response = link.getresponse()
+                        _send_file(request.send, file, files[file.name], on_progress)
+                response = request.getresponse()
+                assert socket
+                socket.settimeout(SILENCE_S)
             with response:
-                yield response
+                yield link.Answer(response)
+
+    def _answers(self, url: str) -> bool:
+        with contextlib.suppress(_CutOff, ElasticError), self._sent(url, wire.HELLO, Call(), {}) as answer:
+            return answer.status in (200, 429)
+        return False
 
 
 def _as_hello(reply: Reply, _: Save) -> Hello:
     return msgspec.convert(reply.value, Hello)
-
-
-def _checked(url: str) -> str:
-    try:
-        parts = urlsplit(url)
-        is_plain = (
-            parts.hostname and parts.port != 0 and not (parts.username or parts.query or parts.fragment)
-        )
-    except ValueError:
-        is_plain = False
-    if not (wire.is_address(url) and is_plain):
-        raise InputError("--cluster takes a gateway as https://HOST:PORT, or several with commas between")
-    if parts.scheme == "http" and not _is_loopback(parts.hostname or ""):
-        raise InputError(f"{url} would get your token in the clear; off loopback, say https://")
-    return url.rstrip("/")
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
-def _tls() -> ssl.SSLContext:
-    """A cluster's own authority signs only for that cluster, and names only its ledger's hosts."""
-    authority = os.environ.get(wire.AUTHORITY_VARIABLE) or None
-    try:
-        context = ssl.create_default_context(cafile=authority)
-    except OSError as error:
-        raise InputError(f"{wire.AUTHORITY_VARIABLE}: cannot use {authority}: {error}") from None
-    signers = context.get_ca_certs()
-    context.check_hostname = not (authority and signers and all(map(_is_a_clusters, signers)))
-    return context
-
-
-def _is_a_clusters(authority: Mapping[str, object]) -> bool:
-    return "'elastic-cp authority " in str(authority["subject"])
 
 
 @contextlib.contextmanager
@@ -163,17 +156,25 @@ def _cut_off_at(url: str) -> Iterator[None]:
     try:
         yield
     except ssl.SSLCertVerificationError as error:
-        raise InputError(
-            f"cannot trust {url}: {error.verify_message}. If the cluster or your own authority signed its "
-            f"certificate, set {wire.AUTHORITY_VARIABLE} to a copy of the authority's, such as authority.pem"
-        ) from None
-    except (OSError, http.client.HTTPException) as error:
-        raise _CutOff(f"no answer from {url} ({getattr(error, 'strerror', None) or error})") from None
+        advice = (
+            "Its operator must renew the certificate"
+            if "expired" in str(error)
+            else "If the cluster or your own authority signed its certificate, set "
+            f"{wire.AUTHORITY_VARIABLE} to a copy of the authority's, such as authority.pem"
+        )
+        raise _Distrusted(f"cannot trust {url}: {error.verify_message.rstrip('.')}. {advice}") from None
+    except (OSError, http.client.HTTPException, urllib3.exceptions.HTTPError) as error:
+        cause, proxy = error.__cause__ or error, link.proxy_for(url)
+        way = f" through the proxy {proxy.netloc}" if proxy else ""
+        raise _CutOff(f"no answer from {url}{way} ({getattr(cause, 'strerror', None) or cause})") from None
 
 
-def _send_file(link: socket.socket, file: File, path: Path) -> None:
+def _send_file(
+    send: Callable[[bytes], None], file: File, path: Path, on_progress: Callable[[], None]
+) -> None:
     for chunk in _chunks(file, path):
-        link.sendall(chunk)
+        send(chunk)
+        on_progress()
 
 
 def _chunks(file: File, path: Path) -> Iterator[bytes]:
@@ -189,30 +190,33 @@ def _chunks(file: File, path: Path) -> Iterator[bytes]:
         raise InputError(f"{path}: cannot be read ({error.strerror})") from None
 
 
-def _next_event(url: str, response: http.client.HTTPResponse) -> Event:
+def _next_event(url: str, answer: link.Answer) -> Event:
     with _cut_off_at(url):
-        line = response.readline(_LONGEST_LINE_BYTES)
+        line = answer.body.readline(_LONGEST_LINE_BYTES)
     try:
         event = wire.parsed(line, Event)
     except ValueError:
-        if response.status in _TRY_AGAIN or (response.status == 200 and not line.endswith(b"\n")):
+        if answer.status in _TRY_AGAIN or (answer.status == 200 and not line.endswith(b"\n")):
             raise _CutOff(f"no answer from {url}") from None
+        said = f"{url} answers {answer.status} {answer.reason}"
+        if answer.status == 413:
+            raise InputError(f"{said}: a proxy before the gateway refuses an upload of this size") from None
         raise ElasticError(
-            f"{url} is no gateway of this release: it answers {response.status} {response.reason}"
+            f"{said}, as no gateway does; check the address, and any proxy before it"
         ) from None
-    if event.error and response.status in _TRY_AGAIN:
+    if event.error and answer.status in _TRY_AGAIN:
         raise _CutOff(event.error.message, event.error.retry_after_s)
     if event.error:
         raise event.error.error()
     return event
 
 
-def _save(url: str, response: http.client.HTTPResponse, file: File, path: Path) -> None:
+def _save(url: str, answer: link.Answer, file: File, path: Path) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     with path.open("wb") as target:
         while left := file.size - target.tell():
             with _cut_off_at(url):
-                if not (chunk := response.read(min(left, wire.CHUNK_BYTES))):
+                if not (chunk := answer.body.read(min(left, wire.CHUNK_BYTES))):
                     raise ConnectionError("its answer broke off")
             target.write(chunk)
         target.flush()

@@ -1,12 +1,16 @@
 """A call's arguments as JSON, and the client's files that they name."""
 
 import contextlib
+import ntpath
 import os
+import re
 import tempfile
 from collections.abc import Mapping
 from datetime import timedelta
-from pathlib import Path, PurePath
+from pathlib import Path, PurePath, PureWindowsPath
 from typing import Any
+
+import tzdata
 
 from elastic_cp import objects
 from elastic_cp.client.filters import conditions
@@ -19,6 +23,8 @@ from elastic_cp.client.results.layout import EARLIER, OWN
 from elastic_cp.client.scratch import working_folder
 from elastic_cp.errors import InputError, require_local
 
+ON_WINDOWS = os.name == "nt"
+
 
 class Parcel:
     """`stack` keeps any temporary files until they are sent."""
@@ -27,6 +33,15 @@ class Parcel:
         self._given, self._sends_results, self._stack = given, sends_results, stack
         self.files: dict[str, Path] = {}
         self.arguments = {name: self._packed(name, value) for name, value in given.items()}
+
+    def zones(self, release: str) -> dict[str, int]:
+        """For a gateway with that `release` of tzdata. A dataset's times were placed when they were added."""
+        inputs = (own for own in self.arguments.values() if isinstance(own, wire.Input))
+        if release in ("", tzdata.__version__) or all(dataset_in(own.paths) for own in inputs):
+            return {}
+        from elastic_cp.tensor.input.zones import checksums
+
+        return checksums()
 
     def _packed(self, name: str, value: Any) -> object:
         match wire.KINDS.get(name):
@@ -48,18 +63,22 @@ class Parcel:
             case "where":
                 return conditions(value)
             case "paths":
-                return {_posix(objects.absolute(old)): _posix(objects.absolute(value[old])) for old in value}
+                return {_as_typed(old): _as_typed(value[old]) for old in value}
         if name == wire.OUT:
             return wire.OUT + PurePath(value).suffix
         return f"{value.total_seconds():f}s" if isinstance(value, timedelta) else value
 
     def _input(self, data: Any) -> wire.Input:
         paths, upload = paths_in(data), self._given.get("upload")
-        if paths and (dataset_in(data) or upload is False or any(map(objects.is_url, paths))):
+        if paths and dataset_in(data):
             return wire.Input(paths)
+        theirs = list(map(_as_typed, data if isinstance(data, list | tuple) else [data])) if paths else []
+        if paths and (upload is False or any(map(objects.is_url, paths))):
+            return wire.Input(theirs)
         from elastic_cp.tensor.input.search import (  # A dataset's fit spares these.
             Manifest,
             Search,
+            fixed_part,
             unmatched,
         )
 
@@ -67,8 +86,13 @@ class Parcel:
         paths = paths or self._written(data)
         search = Search(None, on_manifest=manifests.append)
         found = {path for pattern in paths for path in search.expand(pattern)}
+        for pattern in paths[:] if ON_WINDOWS else ():  # The gateway minds case, so these go by name.
+            root = fixed_part(pattern)
+            if more := set(search.expand(root + _in_any_case(pattern[len(root) :]))) - found:
+                paths = [own for own in paths if own != pattern or not unmatched([own], found)]
+                paths, found = [*paths, *sorted(more)], found | more
         if not (found or upload):
-            return wire.Input(paths)
+            return wire.Input(theirs)
         for pattern in unmatched(paths, found):
             raise InputError(f"{pattern}: no such file, or no table in it")
         for path in (*sorted(found), *(own for own, _ in manifests)):
@@ -128,6 +152,26 @@ def _opened(result: Any) -> ResultFolder:
     return result if isinstance(result, ResultFolder) else ResultFolder(result)
 
 
+def _in_any_case(pattern: str) -> str:
+    """`*.csv` becomes `*.[cC][sS][vV]`, and `[a-c]` becomes `[a-cA-C]`."""
+
+    def both(found: re.Match[str]) -> str:
+        letters = found["some"] or found[0]
+        return f"[{found['but'] or ''}{letters}{letters.swapcase()}]"
+
+    return re.sub(r"\[(?P<but>!?)(?P<some>[^]]+)]|[^\W\d_]", both, pattern)
+
+
+def _as_typed(path: str | os.PathLike[str]) -> str:
+    """A path of the cluster's. Windows would put its drive before `/srv/taps`."""
+    drive, rest = ntpath.splitdrive(path)
+    if ON_WINDOWS and not drive and rest.startswith(("/", "\\")):
+        return ntpath.normpath(rest).replace("\\", "/")
+    return _posix(objects.absolute(path))
+
+
 def _posix(path: str) -> str:
     """`C:\\taps` becomes `/C:/taps`."""
-    return path if os.sep == "/" or objects.is_url(path) else "/" + PurePath(path).as_posix().lstrip("/")
+    if not ON_WINDOWS or objects.is_url(path):
+        return path
+    return "/" + PureWindowsPath(path).as_posix().lstrip("/")

@@ -7,6 +7,8 @@ lists. The answer is lines of JSON, each an `Event`. The last has an error or a 
 import json
 import os
 import re
+from collections.abc import Mapping
+from datetime import date
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -103,7 +105,7 @@ class ResultName(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Among the call's files. Only a token that sees private labels sends the result itself."""
 
 
-class Call(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Call(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     of: str = ""
     """The job or the dataset whose method it is."""
     arguments: dict[str, Any] = {}
@@ -112,6 +114,8 @@ class Call(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     files: list[File] = []
     attempt: Annotated[int, msgspec.Meta(ge=0, le=2**31)] = 0
     """Rises with each repeat."""
+    zones: dict[str, int] = {}
+    """The client's `zones.checksums`, if the call has files read and the gateway has another `tzdata`."""
 
 
 class Hello(msgspec.Struct, frozen=True):
@@ -120,6 +124,8 @@ class Hello(msgspec.Struct, frozen=True):
     sees_labels: bool
     ticket: str | float
     """A plain `hello` gives only a number that is new, as earlier releases' clients expect."""
+    tzdata: str = ""
+    """The gateway's release."""
 
 
 class Failure(msgspec.Struct, frozen=True):
@@ -160,12 +166,22 @@ def is_address(cluster: object) -> bool:
     return isinstance(cluster, str) and re.match(r"(?i)https?://", cluster) is not None
 
 
+def bearer_in(headers: Mapping[str, str]) -> str:
+    """Empty for any other scheme, such as that of a proxy's own password."""
+    scheme, _, secret = headers.get("Authorization", "").partition(" ")
+    return secret.strip() if scheme.lower() == "bearer" else ""
+
+
 def line_of(message: object) -> bytes:
     """Not by msgspec, which would write an infinite timeout as null."""
     return json.dumps(msgspec.to_builtins(message, enc_hook=_plain)).encode() + b"\n"
 
 
 def _plain(value: Any) -> Any:
+    if isinstance(value, date):  # Such as pandas' own.
+        return value.isoformat()
+    if type(value).__module__ == "numpy" and value.dtype.kind == "M":
+        value = value.astype("datetime64[us]")  # Nanoseconds would become a number.
     return value.tolist() if hasattr(value, "tolist") else list(value)
 
 

@@ -4,11 +4,14 @@ Rules:
 - They come from the package `tzdata`. Neither the system's nor Arrow's are consulted.
 - A job carries the rules of its `--timezone`, as its client has them.
 - A file may name another zone. Only a machine with the client's release of `tzdata` may read that one.
+- A gateway stands in for its client, and refuses the zones in which their releases differ.
 """
 
 import functools
 import io
 import re
+import zlib
+from collections.abc import Mapping
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from importlib import resources
@@ -38,11 +41,23 @@ class ZoneRules(msgspec.Struct, frozen=True):
     name: str | None = None
     content: bytes = b""
     """That zone's TZif file."""
+    disputed: tuple[str, ...] = ()
+    """If they are a gateway's: the zones for which its client has other rules."""
 
 
 def rules_for(name: str | None) -> ZoneRules:
     """Those of this machine, for a job with this `--timezone`."""
     return ZoneRules(tzdata.__version__, name, _installed(name) if name else b"")
+
+
+def checksums() -> dict[str, int]:
+    """Of the rules of each zone on this machine."""
+    names = resources.files(tzdata).joinpath("zones").read_text("ascii").split()
+    return {name: zlib.crc32(_installed(name)) for name in names}
+
+
+def disputed_by(theirs: Mapping[str, int]) -> tuple[str, ...]:
+    return tuple(name for name, own in checksums().items() if theirs.get(name, own) != own) if theirs else ()
 
 
 def zone_named(name: str, rules: ZoneRules | None) -> tzinfo | None:
@@ -53,6 +68,11 @@ def zone_named(name: str, rules: ZoneRules | None) -> tzinfo | None:
 
 def disagreement(name: str, rules: ZoneRules | None) -> str | None:
     """Why this machine may not read times in that zone."""
+    if rules and name in rules.disputed:
+        return (
+            f"the times are in {name}, for which your tzdata has other rules than the gateway's tzdata "
+            f"{rules.release}; run `pip install -U tzdata` here, or have its operator do so for the gateway"
+        )
     if not rules or rules.name == name or rules.release == tzdata.__version__ or _UNCHANGING.fullmatch(name):
         return None
     return (
