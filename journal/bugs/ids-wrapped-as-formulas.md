@@ -2,8 +2,10 @@
 
 **Found** by a model-run test of 94699a4e: case public-18. Beside a plain file, `="1007"` and `1007` were two cards.
 
-**The fix.** The reader of delimited text takes the wrapper off, in any column, unless `--exact-labels` is given. It looks only in blocks that have a `=`.
+**The fix.** The guard on two spellings knows the wrapper, and refuses an input or an add that has one id in both forms. A feed that wraps all its ids is read as before.
 
-**What stays.** A dataset of an earlier release may hold the wrapped labels, so it keeps reading them as written (`reader_edition` 9). Its signs do not say which form it has, so a feed that changes form is not noticed there. Teaching `loosest` the wrapper would have changed the digests by which erasures are stored.
+**What failed.** I first took the wrapper off in the reader of delimited text. A new tester broke that in four ways. Beside Parquet with the same wrappers, 900 riders became 1,800. A list to leave out missed its rider. So did the hashes of an earlier result's list. An earlier dataset's lookup was refused. A new spelling must reach files, lists, tables and stored hashes at once, and a refusal needs none of them.
 
-**Test.** `test_cells_that_are_wrapped_for_a_spreadsheet_are_the_plain_ones` in `tests/tensor/test_spellings.py`
+**What stays.** A dataset of an earlier release has no sign that its labels are wrapped, so plain ones pass until another wrapped file comes.
+
+**Test.** `test_ids_that_are_wrapped_for_a_spreadsheet_are_refused_beside_plain_ones` in `tests/tensor/test_spellings.py`

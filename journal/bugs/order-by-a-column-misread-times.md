@@ -12,6 +12,8 @@
 
 **What stays.** A cell that an earlier release wrapped is stored as another time. For whole seconds the wrap could be undone, since 2^63 leaves a telltale fraction. I left that out: such a dataset has also lost the corrections that it never stored, so it must be begun again anyway. The changelog says so.
 
+**What failed.** A new tester showed that `250331230000` fits `%d%m%y%H%M%S` by chance, so my first fix misread a stamp that had been right. Digits that fit both ways are now refused, but for datasets that have them as numbers.
+
 **A wrong guess.** I took it that a later add's column was not held against the dataset's, since `for_adding` does not do it, and wrote that check. Its test showed that the add already refuses.
 
 **Tests.** `test_any_later_time_is_greater`, `test_times_of_digits_go_by_their_format` and the spelling "far times" in `tests/cli/test_order_of_files.py`

@@ -119,9 +119,14 @@ def test_the_cells_that_datasets_have_stored_keep_their_meaning():
     assert order.numbers(times, mode, InputOptions()).tolist() == times.view(pa.int64()).to_pylist()
 
 
-@pytest.mark.parametrize("form", ["%d%m%Y%H%M%S", "%m%d%Y", "%d%m%y%H%M", "%Y%m%d%H%M%S"])
+@pytest.mark.parametrize("form", ["%d%m%Y%H%M%S", "%m%d%Y", "%Y%m%d%H%M%S"])
 @pytest.mark.parametrize("kind", [str, int])
 def test_times_of_digits_go_by_their_format(form, kind):
     times = [datetime(2024, 12, 31, 23), datetime(2025, 3, 31, 23), datetime(2025, 4, 1, 1)]
     assert later_wins([kind(f"{time:{form}}") for time in times], time_format=form)
     assert later_wins([kind(number) for number in (1, 2, 10, 31032025)], time_format=form)
+
+
+def test_digits_that_may_also_begin_with_their_year_are_refused():
+    with pytest.raises(InputError, match="or begin with its year"):
+        later_wins(["250331230000", "250401010000"], time_format="%d%m%y%H%M%S")

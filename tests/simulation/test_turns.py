@@ -10,13 +10,13 @@ from elastic_cp.protocol.core.datasets import Change
 from tests.simulation import users
 from tests.simulation.checkers import turns
 from tests.simulation.dataset_users import Taps
-from tests.simulation.scenarios import finished, written
+from tests.simulation.scenarios import finished, followers, written
 from tests.simulation.stored_datasets import NAME, add, state_of
 from tests.simulation.test_backups_beside_changes import contents, put_back
 from tests.simulation.test_dataset_upkeep import notes
 from tests.simulation.test_datasets import play
-from tests.simulation.test_going_back import Backup
-from tests.simulation.test_partial_restores import HostsBackup
+from tests.simulation.test_going_back import Backup, consent
+from tests.simulation.test_partial_restores import HostsBackup, nothing
 from tests.simulation.test_refresh import refresh, slow_disks
 from tests.simulation.test_undone_erasures import Restore, receipts_on
 from tests.simulation.world import World
@@ -127,12 +127,40 @@ def test_only_most_ledger_hosts_can_vouch_for_one_that_was_restored(restored, wa
         await asyncio.sleep(60)
         assert ("has gone back" in await notes(world)) == waits
 
-    async def nothing(world):
-        pass
-
     backup, hosts = HostsBackup(add, nothing), ["m0.0", "m1.0", "m2.0"]
     backup.unrestored = backup.disks.keys() - hosts[:restored]
     backup.restore(story, late=hosts)
+
+
+def test_one_stale_machine_does_not_vouch_beside_ledger_hosts_without_nodes():
+    async def story(world):
+        world.place("m0.0").on_ledger_host = True
+        for place in world.places:
+            place.start()
+        await asyncio.sleep(60)
+        assert "has gone back" in await notes(world)
+
+    backup = HostsBackup(add, nothing)
+    backup.disks["m0.0"] = max(
+        backup.disks.values(), key=lambda disk: any("/records/" in own for own in disk)
+    )
+    backup.unrestored = {"m0.0"}
+    backup.restore(story, late=list(backup.disks))
+
+
+def test_a_restored_machine_that_goes_down_before_the_first_sweep_holds_nothing_up():
+    async def story(world):
+        await restore.play("all new")
+        await world.control.registry.update_rollback(lambda old: old.noticed("a job", old))
+        restore.start()
+        await asyncio.sleep(20)
+        await notes(world)
+        followers(world)[0].kill()
+        await asyncio.sleep(20)
+        await consent(world)
+        await restore.reopen()
+
+    (restore := Restore(0)).world.run(story)
 
 
 def test_a_refresh_that_was_cancelled_before_its_commit_is_listed_by_the_next_erasure():

@@ -12,10 +12,11 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+from elastic_cp import inspect
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.factor_files import EarlierRows, earlier_rows
 from elastic_cp.tensor.labelling.labels import Labels
-from tests.tensor.reading_support import read, write
+from tests.tensor.reading_support import read, save, write
 
 
 def labels(path, **options):
@@ -137,8 +138,10 @@ def test_a_warm_start_finds_an_id_under_another_spelling(earlier, now):
     np.testing.assert_array_equal(rows.ravel(), [2, np.nan, 1])
 
 
-@pytest.mark.parametrize("form", ['="{}"', '"=""{}"""', ' ="{}" '])
-def test_cells_that_are_wrapped_for_a_spreadsheet_are_the_plain_ones(tmp_path, form):
-    write(tmp_path / "a.csv", f"card,stop,count\n{form.format('0107')},=A,{form.format(3)}\n")
-    write(tmp_path / "b.csv", "card,stop,count\n0107,B,2\n")
-    assert read(tmp_path).rows == [("0107", "=A", 3), ("0107", "B", 2)]
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_ids_that_are_wrapped_for_a_spreadsheet_are_refused_beside_plain_ones(tmp_path, suffix):
+    save(tmp_path / f"a.{suffix}", {"a": ['="0107"', '="1008"'], "b": ["x", "y"]})
+    assert labels(tmp_path) == ['="0107"', '="1008"']
+    save(tmp_path / "b.csv", {"a": ["1008", "1009"], "b": ["z", "z"]})
+    with pytest.raises(InputError, match=r"1008.* and .*1008.* may be the same ids"):
+        inspect(tmp_path, modes=["a", "b"])

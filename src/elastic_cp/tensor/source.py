@@ -235,11 +235,6 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
         return self.spelling_edition >= 8
 
     @property
-    def unwraps_formulas(self) -> bool:
-        """An earlier release's dataset or result has `="007"` as a label."""
-        return self.spelling_edition >= 9 and not self.exact_labels
-
-    @property
     def may_drop_rows(self) -> bool:
         return bool(
             self.drop_incomplete or self.leave_out or self.where or self.since or self.until or self.unknown
@@ -474,7 +469,7 @@ class Numerals(msgspec.Struct, frozen=True, array_like=True):
     shortest: int = 0
     longest_padded: int = 0
     idle_fractions: bool = False
-    """Some are like `4120.10`."""
+    """Some are like `4120.10`, or like `="1007"`."""
     are_apart: bool = False
     """It has a pair like `07` and `7`."""
     style: int = 0

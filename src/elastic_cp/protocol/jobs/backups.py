@@ -95,11 +95,15 @@ class Backups:
         marked = (node for node, each in listings.items() if folder in each)
         await every(self._ask(node, Remove(node.incarnation, (folder,))) for node in marked)
 
-    async def note_restore(self, listed: DatasetRecord, listings: Listings) -> None:
-        """Marks every dataset and token as restored, if these disks show that the ledger has been."""
+    async def note_restore(self, listed: DatasetRecord, listings: Listings, glimpsed: set[str]) -> None:
+        """Marks every dataset and token as restored, if these disks show that the ledger has been.
+
+        `glimpsed` are nodes that have shown the mark before, and may be down now.
+        """
         catalog, name = self._catalog, listed.name
         record = catalog.datasets[name]
         marked = {node for node, each in listings.items() if f"{record.id}/{RESTORED}" in each}
+        marked |= {node for node in self._members.known() if node.id in glimpsed}
         is_news = any(node.id not in record.marked for node in marked)
         if (is_news and not self._is_vouched_for(record, listings, marked)) or self._is_nowhere(
             listed, listings
@@ -164,7 +168,7 @@ class Backups:
     def _is_vouched_for(self, record: DatasetRecord, listings: Listings, marked: set[Member]) -> bool:
         """Whether only some machines were restored, and the ledger has kept its newest log.
 
-        A ledger host may have been down for long, so only a majority of them can vouch for one that was
+        Any machine may have been down for long, so it takes most machines, and most ledger hosts if one was
         restored. A saved record tells a disk that was kept from an empty one, which gets none before the
         marks are judged. If the only host that runs nodes was restored, others may run none. Then any sign of
         a backup's log decides: it still keeps files for that backup, or a disk has files of a later claim.
@@ -176,6 +180,10 @@ class Backups:
             record.has_yet_to_reach(path) for each in listings.values() for path in each
         )
         is_outvoted = restored and 2 * len(kept) <= len(hosts) and (len(hosts) > 1 or has_sign)
+        machines = {node.machine for node in self._members.known()}
+        is_outvoted = is_outvoted or 2 * len({node.machine for node in listings.keys() - marked}) <= len(
+            machines
+        )
         if is_outvoted or _has_later_copy(record, listings):
             return False
         holders = [node for node, names in saved_records.copies_in(record, listings).items() if names]

@@ -7,7 +7,7 @@ See journal/bugs/a-restore-brings-back-erased-riders.md.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -76,11 +76,11 @@ class ErasingAgain:
         name = record.change.dataset if record.change and not record.ended else None
         return name if name in self._catalog.datasets else None
 
-    def note_sweep(self, name: str, listings: Listings) -> None:
-        self._marks[name] |= dict.fromkeys((node.id for node in listings), True)
+    def unjudged_marks(self, name: str) -> set[str]:
+        return {node for node, is_judged in self._marks[name].items() if not is_judged}
 
-    def _awaits_sweep(self, name: str) -> bool:
-        return not all(self._marks[name].values())
+    def note_sweep(self, name: str, nodes: Iterable[str]) -> None:
+        self._marks[name] |= dict.fromkeys(nodes, True)
 
     def holds_back(self, job: str) -> bool:
         """Whether it waits for a change of its dataset, and so must not keep that change waiting."""
@@ -91,7 +91,7 @@ class ErasingAgain:
         if (name := self._opened_by(job) or self._changed_by(job)) is None:
             return True
         await self._glance_when_settled(name)
-        return not (self._awaits_sweep(name) or self.holds_back(job))
+        return not (self.unjudged_marks(name) or self.holds_back(job))
 
     async def until_ready_for(self, job: str) -> None:
         while not await self.is_ready_for(job):
@@ -102,7 +102,7 @@ class ErasingAgain:
         if name not in self._catalog.datasets:
             return ""
         await self._glance_when_settled(name)
-        if (why := self.why_unready(name)) or not self._awaits_sweep(name):
+        if (why := self.why_unready(name)) or not self.unjudged_marks(name):
             return why or ""
         return f"dataset {name} is not read until its restore has been checked; see `elastic-cp status`"
 

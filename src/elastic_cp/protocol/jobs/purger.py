@@ -137,9 +137,10 @@ class Purging:
         """Returns the nodes that have listed their disks, and those of them that had something to remove."""
         members, catalog, down = self._members, self._catalog, self._upkeep.down()
         before, kept = catalog.datasets[name], catalog.files_kept
+        glimpsed = self._erasing.unjudged_marks(name)
         listings = await self._list(before.id, is_purging=before.is_purging)
         await catalog.scan()
-        await self._backups.note_restore(before, listings)
+        await self._backups.note_restore(before, listings, glimpsed)
         record, keeps_files = catalog.datasets[name], catalog.keeps_files
         saved = saved_records.copies_in(record, listings)
         present = await saved_records.present_in(listings)
@@ -152,7 +153,7 @@ class Purging:
                 return set(), set()
         if not keeps_files:
             await self._erasing.note_era(catalog.datasets[name], listings)
-        spared = await self._mind_erasures(catalog.datasets[name], listings, present)
+        spared = await self._mind_erasures(catalog.datasets[name], listings, present, glimpsed)
         if keeps_files:
             copies = await saved_records.save(down, record, saved, members.usable()) if is_whole else None
             await self._backups.keep(record, kept, listings, copies)
@@ -193,11 +194,11 @@ class Purging:
         return listed, littered
 
     async def _mind_erasures(
-        self, record: DatasetRecord, listings: Listings, present: Container[str]
+        self, record: DatasetRecord, listings: Listings, present: Container[str], glimpsed: set[str]
     ) -> set[str]:
         """Returns the files to spare. An erasure would sweep a later version that may yet be taken up."""
         found = await self._erasing.look(record, listings)
-        self._erasing.note_sweep(record.name, listings)
+        self._erasing.note_sweep(record.name, glimpsed.union(node.id for node in listings))
         if (
             found.erased
             and self._is_decided(record, listings)

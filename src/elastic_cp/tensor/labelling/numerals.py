@@ -12,6 +12,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labelling.spellings import (
     COMMA_AND_ZEROS,
+    WRAPPED,
     fractions_in,
     holds_byte,
     numeral_lengths,
@@ -48,6 +49,7 @@ def signs_in(
         any(label[-1] == "0" for label in fractions_in(words))
         or (holds_byte(words, b",") and pc.any(pc.match_substring_regex(words, COMMA_AND_ZEROS)).as_py())
     )
+    idle = idle or (holds_byte(words, b'"') and pc.any(pc.match_substring_regex(words, WRAPPED)).as_py())
     (shortest, longest), are_apart = numeral_lengths(words), False
     if shortest < longest and not name.startswith(_OF_KEY):
         near = pc.unique(words.filter(as_arrow(as_numpy(pc.binary_length(words)) <= longest)))

@@ -22,10 +22,10 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded
 from elastic_cp.tensor.labelling import styles
-from elastic_cp.tensor.labelling.forms import halves, loosest
+from elastic_cp.tensor.labelling.forms import halves, loosest, replaced
 from elastic_cp.tensor.labelling.labels import Labels, row_hashes
 from elastic_cp.tensor.labelling.numerals import of_half, of_key, refuse_by_signs
-from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS
+from elastic_cp.tensor.labelling.spellings import TWO_SPELLINGS, WRAPPED
 from elastic_cp.tensor.source import Mode, Schema, Seen
 
 PROBES_SENT, PROBES_AT_HAND = 512, 1 << 17
@@ -163,7 +163,9 @@ class Search(msgspec.Struct, frozen=True):
                 is_in_doubt |= (is_cut or not are_probes) if doubt.tick else is_repeated
                 continue
             found = pc.match_substring_regex(texts, "|".join(f"(?:{own})" for own in doubt.patterns))
-            loose[doubt.column] = pc.replace_with_mask(texts, found, loosest(texts.filter(found)))
+            loose[doubt.column] = pc.replace_with_mask(
+                texts, found, loosest(replaced(texts.filter(found), (WRAPPED, r"\1")))
+            )
             is_in_doubt |= as_numpy(found)
         if not is_in_doubt.any():
             return np.empty(0, np.uint64), np.empty(0, np.uint64), []
@@ -246,7 +248,7 @@ def _patterns(name: str, modes: Sequence[Mode], seen: Seen) -> tuple[str, ...]:
     patterns = styles.in_conflict({each.style for each in signs})
     are_apart = keeps_zeros_apart(modes, seen) or any(each.are_apart for each in signs)
     patterns += [_DIGITS] * (shortest < longest and not are_apart)
-    patterns += [styles.NUMBER] * any(each.idle_fractions for each in signs)
+    patterns += [styles.NUMBER, WRAPPED] * any(each.idle_fractions for each in signs)
     return tuple(sorted(set(patterns)))
 
 

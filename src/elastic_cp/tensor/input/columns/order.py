@@ -60,7 +60,11 @@ def merged(views: Sequence[tuple[str, Mode | None]]) -> Mode | None:
     for path, own in known:
         if own.time_part != first.time_part or own.date_order not in (None, first.date_order):
             fact = "type" if own.time_part != first.time_part else "order of day and month"
-            raise InputError(f"--order {own.name}: {first_path} and {path} disagree on that column's {fact}")
+            is_stored = first_path.startswith("dataset ")
+            advice = "; write it as in the first files, or begin a new dataset" * is_stored
+            raise InputError(
+                f"--order {own.name}: {first_path} and {path} disagree on that column's {fact}{advice}"
+            )
     return first
 
 
@@ -90,9 +94,24 @@ def _has_times(filled: pa.Array, options: InputOptions) -> bool:
     given = options.time_format or ""
     if given in NUMBER_FORMATS or any(own.startswith(given) for own in _DIGITS_IN_ORDER):
         return False
+    if not _fit(sample := filled[: samples.CELLS_MATCHED], options):
+        return False
+    year_first = (own[:length] for own in _DIGITS_IN_ORDER[:2] for length in range(6, len(own), 2))
+    alike = (own for own in year_first if len(own) + 2 * ("Y" in own) == len(str(sample[0])))
+    if not any(_fit(sample, replace(options, time_format=own)) for own in alike):
+        return True
+    if options.spelling_edition < 9:  # A dataset that has them as numbers goes on.
+        return False
+    raise InputError(
+        f"--order {options.order}: {sample[0]} could be a time in --time-format {given!r}, or begin with its "
+        "year; write that column like 2025-03-31 23:00:00"
+    )
+
+
+def _fit(sample: pa.Array, options: InputOptions) -> bool:
     with suppress(cells.BadCell):
-        timestamps.written_seconds(filled[: samples.CELLS_MATCHED], None, options)
-        return timestamps.follows_format(filled, options)
+        timestamps.written_seconds(sample, None, options)
+        return timestamps.follows_format(sample, options)
     return False
 
 

@@ -20,7 +20,7 @@ from elastic_cp.tensor.input.formats import quotes, unquoted
 from elastic_cp.tensor.input.formats.headers import HeaderFinder
 from elastic_cp.tensor.input.formats.lines import BOM, LONGEST_RECORD_BYTES, TextFile, parse_block
 from elastic_cp.tensor.input.formats.table import Chunk, Table
-from elastic_cp.tensor.labelling.spellings import first_bytes, trimmed
+from elastic_cp.tensor.labelling.spellings import trimmed
 from elastic_cp.tensor.source import InputOptions
 
 _UNNAMED = "(unnamed {})"
@@ -64,7 +64,7 @@ class DelimitedTable(Table):
         super().__init__(text.path)
         self._text, self._multiline = text, options.multiline
         self._trusts_quotes, self._decodes_natively = options.trust_quotes, options.decodes_natively
-        self._trusts_lone_quotes, self._unwraps = options.trust_lone_quotes, options.unwraps_formulas
+        self._trusts_lone_quotes = options.trust_lone_quotes
         self.types, self.rows, self.pieces = {}, 0, 1
         lines = list(islice(text.first_lines(), 3 * _LINES_LOOKED_AT))
         self._delimiter, header = self._find_header([line for line, _ in lines])
@@ -147,8 +147,6 @@ class DelimitedTable(Table):
             for name in self._spare:
                 self._refuse_filled(offset, block, trimmed(written.pop(name)))
             columns = {name: trimmed(column) for name, column in written.items()}
-            if self._unwraps and b"=" in block:
-                columns = {name: _unwrapped(column) for name, column in columns.items()}
             self._refuse_second_header(offset, block, columns)
             if self._headers.may_be_in(columns.values()):
                 self._refuse_respelled_header(offset, block)
@@ -302,13 +300,6 @@ def _with_empty_ends(names: list[str], rows: list[list[str]]) -> tuple[list[str]
         return names, []
     spare = [_UNNAMED.format(position) for position in range(len(names) + 1, width + 1)]
     return [*names, *spare], spare
-
-
-def _unwrapped(cells: pa.Array) -> pa.Array:
-    """An export for spreadsheets writes `="007"`, so that they keep the zeros."""
-    if not (first_bytes(cells) == ord("=")).any():
-        return cells
-    return trimmed(pc.replace_substring_regex(cells, '^="([^"]*)"$', r"\1"))
 
 
 def _count_lines(block: bytes) -> int:
