@@ -26,3 +26,9 @@ Behind one name, a `hello` may reach a sound gateway while the upload's own is p
 ## The deadline
 
 An answer that begins renews it, but only four times in a row, unless the call follows a job that goes on without it. So a wait outlives a proxy that ends every request after 15 s, a long export outlives a few killed gateways, and an export that can never finish ends. Resuming an export was not built: the gateway keeps nothing between calls, so it would fetch the whole result again all the same.
+
+## What it cost, and what was tried
+
+A command through a gateway imports 25 ms more: 31 ms for 6, as the median of three on a shared machine.
+
+The analysts' tutorial ran through nginx with TLS and only `proxy_pass`, under `/cp/`, and through a tunnelling proxy at once. A fit of 2.8 MB of files was refused there with the proxy's 413, and ran with `client_max_body_size`, also through an `https://` proxy. Chromium followed the pages under that prefix at 1,200 and 375 pixels, and the status page recovered by itself after its only etcd was stopped for about 20 s. CI has relays in place of nginx, and no browser.

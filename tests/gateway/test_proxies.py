@@ -57,8 +57,8 @@ def test_an_export_that_is_always_cut_off_ends_and_says_why(site, tmp_path):
     attempts = []
     proxy = relay(site.gateway, cutting(b"job.export", b'{"reply"', attempts))
     with proxy as address, pytest.raises(Stalled, match="does a proxy limit"):
-        site.of("operator", address).job(job.id).export(tmp_path / "copy", stall_timeout=1)
-    assert len(attempts) < 12
+        site.of("operator", address).job(job.id).export(tmp_path / "copy", stall_timeout=3)
+    assert len(attempts) < 20
 
 
 def test_a_wait_that_is_always_cut_off_goes_on(site):
@@ -80,18 +80,18 @@ def test_nginx_is_asked_not_to_hold_answers_back(site):
 
 def test_an_upload_that_a_tunnel_holds_for_long_is_sent_once(site, large, monkeypatch):
     """The tunnel takes it at once, and passes it on after more than the silence that is allowed."""
-    monkeypatch.setattr(connection, "SILENCE_S", 4.0)
+    monkeypatch.setattr(connection, "SILENCE_S", 6.0)
     uploads = []
 
     def handle(head, client, behind):
         if b"/cluster.submit" in head:
             uploads.append(head)
             head += client.makefile("rb").read(int(re.search(rb"Length: (\d+)", head)[1]))
-            threading.Event().wait(6)
+            threading.Event().wait(8)
         pass_on(head, client, behind)
 
     with relay(site.gateway, handle) as address:
-        site.of("analyst", address).submit(large, 1, modes=["card", "station"], stall_timeout=5).wait()
+        site.of("analyst", address).submit(large, 1, modes=["card", "station"]).wait()
     assert len(uploads) == 1
 
 

@@ -153,6 +153,9 @@ def _as_hello(reply: Reply, _: Save) -> Hello:
 
 @contextlib.contextmanager
 def _cut_off_at(url: str) -> Iterator[None]:
+    def place() -> str:
+        return f"{url} through the proxy {proxy.netloc}" if (proxy := link.proxy_for(url)) else url
+
     try:
         yield
     except ssl.SSLCertVerificationError as error:
@@ -162,11 +165,10 @@ def _cut_off_at(url: str) -> Iterator[None]:
             else "If the cluster or your own authority signed its certificate, set "
             f"{wire.AUTHORITY_VARIABLE} to a copy of the authority's, such as authority.pem"
         )
-        raise _Distrusted(f"cannot trust {url}: {error.verify_message.rstrip('.')}. {advice}") from None
+        raise _Distrusted(f"cannot trust {place()}: {error.verify_message.rstrip('.')}. {advice}") from None
     except (OSError, http.client.HTTPException, urllib3.exceptions.HTTPError) as error:
-        cause, proxy = error.__cause__ or error, link.proxy_for(url)
-        way = f" through the proxy {proxy.netloc}" if proxy else ""
-        raise _CutOff(f"no answer from {url}{way} ({getattr(cause, 'strerror', None) or cause})") from None
+        cause = error.__cause__ or error
+        raise _CutOff(f"no answer from {place()} ({getattr(cause, 'strerror', None) or cause})") from None
 
 
 def _send_file(

@@ -16,6 +16,7 @@ async function renew() {
       const focused = document.activeElement;
       document.querySelector("main").replaceChildren(...page.querySelector("main").children);
       [...document.querySelectorAll(FOCUSABLE)].find((own) => own.isEqualNode(focused))?.focus({ preventScroll: true });
+      document.title = page.title;
       excuse = "";
     }
   } catch {
