@@ -1,6 +1,6 @@
-"""python benchmarks/changes.py generated|real [--data FOLDER] [--seed N] [--trials N]: calibrates `compare`.
+"""python benchmarks/changes.py generated|disturbed|real [--data FOLDER] [--seed N] [--trials N]
 
-It takes sums by label and day straight to the comparison, so that thousands of weeks can be tried.
+It calibrates the comparison. Sums by label and day go straight to that, so that many weeks can be tried.
 benchmarks/changes_in_fits.py measures the same through fits. FOLDER has `baybikes-2014-trips.csv.gz` and
 `hangzhou-metro.parquet`. journal/comparing-counts.md has the figures.
 """
@@ -20,14 +20,17 @@ import pandas as pd
 
 from elastic_cp.client.changes.comparison import Comparison, compare, tail_of_cards
 from elastic_cp.client.changes.period import Counts, Period
+from elastic_cp.client.results.counts import Counted
+from elastic_cp.client.results.sides import Observed, Sides
 from elastic_cp.model.block import Block
 from elastic_cp.synthetic.lines import Lines
 from elastic_cp.synthetic.neighbourhoods import Neighbourhoods
 from elastic_cp.synthetic.standin import StandIn
 from elastic_cp.synthetic.weeks import Week
+from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.sums.busiest import busiest_in
-from elastic_cp.tensor.sums.tables import WHOLE_INPUT, Busiest
+from elastic_cp.tensor.sums.tables import DAY, HOUR, WHOLE_INPUT, Busiest, Sums, Table
 
 MONDAY = datetime.date(2025, 3, 3)
 WEEKDAYS = np.array([1, 1, 1, 1, 1, 0.6, 0.4]) / 6
@@ -161,6 +164,41 @@ def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
     return tally
 
 
+def disturbed(event: str, earlier: int, seed: int, trials: int) -> Tally:
+    """Hourly sums, with the event on one day. The change is of the size that the table says it can tell."""
+    random, tally, days = np.random.default_rng([seed, earlier]), Tally(), 7 * earlier + 7
+    dates = tuple(MONDAY + datetime.timedelta(day) for day in range(days))
+    for _ in range(trials):
+        stations = 20_000 / np.arange(1, 31) * random.lognormal(0, 0.3, 30)
+        noise = 0.02 * random.normal(size=(days, 1, 30, 1))
+        rates = np.tile(WEEKDAYS, earlier + 1)[:, None, None, None] * np.exp(noise) / 24
+        rates = rates * np.ones((24, 1, 1)) * np.outer(stations, [0.5, 0.3, 0.2])
+        day, unknown, odd = random.integers(days), np.zeros(rates.shape, bool), []
+        if event == "an earlier holiday":
+            rates[7 * random.integers(earlier) + random.integers(5)] *= [0.1, 0.5, 1.7]
+        elif event == "an outage":
+            unknown[day, 6 : random.integers(7, 25), random.integers(5)] = True
+        else:
+            rates[day, 2] *= random.choice([0, 2])
+            odd = [(dates[day], 2)]
+        labels = {DAY: Labels(np.arange(days) + day_of(MONDAY)), HOUR: Labels(np.arange(24))}
+        labels |= {"station": Labels(np.arange(30)), "fare": Labels(np.arange(3))}
+
+        def counted(rates: np.ndarray) -> Counted:
+            sums = Sums(labels, (Table(tuple(labels), random.poisson(rates) * ~unknown, unknown),))  # noqa: B023
+            own = Observed(sums, Period(dates, clock_changes=odd))  # noqa: B023
+            return Counted(Sides.of(own, None, dates[-7], dates[-1]), (), None, lacks_cards=False)
+
+        tables = list(map(counted(rates).compared, ("station", "fare", "hour", "weekday")))
+        tally.unchanged(*tables)
+        row = int(tables[0].sure.argmin())
+        change = random.choice([-1, 1]) * tables[0].sure[row]
+        rates[-7:, :, row] *= 1 + change
+        tally.planted(counted(rates).compared("station"), row, change)
+    tally.sized.clear()
+    return tally
+
+
 def riders(kind: type[Week], earlier: int, seed: int, trials: int) -> str:
     """Weeks of `generate`, in which a tenth of the riders is replaced. They are slow, so fewer are tried."""
     tally, without = Tally(), Tally()
@@ -231,6 +269,10 @@ def moved(cells: np.ndarray, earlier: int, change: float, seed: int, trials: int
 
 
 def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], object]]]:
+    if kind == "disturbed":
+        for event in ("an earlier holiday", "an outage", "a clock change"):
+            yield from ((f"{event}, {weeks} earlier", partial(disturbed, event, weeks)) for weeks in (7, 3))
+        return
     if kind == "generated":
         for name, feed in FEEDS.items():
             yield from ((f"{name}, {weeks} earlier", partial(generated, feed, weeks)) for weeks in (7, 2, 1))
@@ -249,7 +291,7 @@ def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], o
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kind", choices=["generated", "real"])
+    parser.add_argument("kind", choices=["generated", "disturbed", "real"])
     parser.add_argument("--data", type=Path, default=Path())
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--trials", type=int, default=400)

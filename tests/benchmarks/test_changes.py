@@ -24,3 +24,14 @@ def test_random_halves_of_uneven_days_list_nothing():
     cells = random.poisson(random.lognormal(2, 1.5, (60, 2, 1)) * random.lognormal(0, 0.4, (60, 2, 28)))
     tally = changes.halves(cells, 1, seed=7, trials=20)
     assert sum(tally.reports) <= 1 and 0.9 <= np.mean(tally.held) <= 0.99
+
+
+@pytest.mark.parametrize("event", ["an earlier holiday", "an outage", "a clock change"])
+def test_one_disturbed_day_lists_nothing_and_hides_nothing(event):
+    tally = changes.disturbed(event, 7, seed=7, trials=20)
+    assert sum(tally.reports) <= 1 and 0.9 <= np.mean(tally.held) <= 0.99 and sum(tally.found) >= 18
+
+
+@pytest.mark.xfail(strict=True, reason="one earlier week cannot show what all stations share")
+def test_intervals_hold_with_one_earlier_week_where_fares_vary():
+    assert np.mean(changes.generated(changes.FEEDS["fares vary 3% a week"], 1, seed=7, trials=40).held) >= 0.9

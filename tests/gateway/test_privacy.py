@@ -329,6 +329,8 @@ def test_the_pages_have_the_changes_and_outages_of_a_fit_that_lacks_a_component(
     )
     assert "This copy lacks 1 of" in report and "from 16:00 to 17:30" in report
     assert re.search(r"Zoo</bdi> has <b>no</b>", report) and "Zoo" in by_station
+    by_hour = site.gateway.request("GET", f"/jobs/{job.id}/changes?by=hour-of-week", site.tokens["viewer"])
+    assert "Tue 16:00" in by_hour.body.decode() and "cannot be told if it is under about" in by_station
     assert ">c2<" in by_component and ">c3<" not in by_component
     assert not re.search(f"Depot|{LONELY_STATION}|20,000|C000", report + by_station + by_component)
 

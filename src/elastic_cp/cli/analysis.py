@@ -1,5 +1,6 @@
 """Commands that ask results about other cells and other periods."""
 
+import math
 import warnings
 from pathlib import Path
 from typing import Annotated
@@ -150,8 +151,10 @@ def changes(
     )
     if after:
         say(f"{_span(after)} against the same weekdays of {_span(before)}")
-    if (least := float(table.schema.metadata[api.LEAST_CHANGE.encode()])) < 1:
+    least, sure = (float(table.schema.metadata[key.encode()]) for key in (api.LEAST_CHANGE, api.SURE_CHANGE))
+    if least < math.inf:
         say(f"a change cannot be told if it is under about {max(least, 0.01):.0%}, or more in small counts")
+        say(f"in the steadiest count, one of {math.ceil(100 * sure)}% is found nine times in ten")
     if as_json:
         return answer_json(table.to_pylist())
     if not (listed := table.filter(table[api.LISTED]).to_pylist()):

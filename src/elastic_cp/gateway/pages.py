@@ -7,6 +7,7 @@ import asyncio
 import base64
 import dataclasses
 import hashlib
+import math
 import re
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -23,6 +24,7 @@ from elastic_cp.client.monitor.dashboard import REFRESH_S, Detail, Snapshot, Sna
 from elastic_cp.client.monitor.metrics import exposition, of_resources
 from elastic_cp.client.pages.html_pages import CONTENT_POLICY, render
 from elastic_cp.client.remote.wire import HELLO, Call, bearer_in
+from elastic_cp.client.results.modes import label_text, numbering_of, time_of
 from elastic_cp.client.status import Status
 from elastic_cp.errors import ElasticError, Forbidden, InputError
 from elastic_cp.gateway import rules, withholding
@@ -39,7 +41,7 @@ _SCRIPT_HASH = base64.b64encode(hashlib.sha256(render("renew.js").encode()).dige
 POLICY = f"{CONTENT_POLICY}; script-src 'sha256-{_SCRIPT_HASH}'; connect-src 'self'; form-action 'self'"
 """Only the script that renews the page may run. Reloading it instead would clear the reader's selection."""
 COOKIE = "elastic-cp-token"
-_MOST_ROWS = 500
+_MOST_ROWS = 20_000
 _LINKED = re.compile(r"fit|jobs/[\w-]+/(report|changes)", re.ASCII)
 
 
@@ -181,7 +183,12 @@ class Pages:
             dates = {
                 side: table.schema.metadata[key.encode()].decode().split(",") for side, key in sides.items()
             }
-            return shown | dates | {"rows": table.to_pylist()}
+            by, rows = shown["by"], table.to_pylist()
+            if by in result.modes and (part := time_of(result, by)):
+                for row in (row for row in rows if (row["label"] or "").isdecimal()):
+                    row["label"] = label_text(int(row["label"]), part, numbering_of(result, by))
+            least = float(table.schema.metadata[changes_api.LEAST_CHANGE.encode()])
+            return shown | dates | {"rows": rows, "least": max(least, 0.01) if math.isfinite(least) else None}
 
         job = request.match_info["job"]
         found = await self._run(token, "job.export", Call(job), compare)

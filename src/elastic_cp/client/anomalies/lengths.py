@@ -1,13 +1,15 @@
 """Scales an earlier period to the input's length, where no mode tells the days but both have dates."""
 
+import msgspec
 import numpy as np
 
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut
 from elastic_cp.client.notes import warn
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import stand_for_months
+from elastic_cp.model.block import Array
 from elastic_cp.tensor.days import calendar
-from elastic_cp.tensor.days.calendar import weekday_bounds
+from elastic_cp.tensor.days.calendar import day_of, weekday_bounds
 from elastic_cp.tensor.days.period import period_of
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputOptions
@@ -18,7 +20,10 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
     summary, period = result.summary, period_of(margin.days, options, margin.seen)
     now = np.array(weekday_bounds(period.days, period.slight_days, period.partial_days))
     before = np.array(summary.weekday_bounds or [(count, count) for count in summary.weekdays])
-    if not (now.size and before.size and dates_tell_length(result)):
+    fitted = msgspec.convert(summary.options, InputOptions)
+    if is_named := bool(not summary.dates and fitted.since and fitted.until):
+        now, before = now if now.size else _named_days(options), _named_days(fitted)
+    if not (now.size and before.size and (is_named or dates_tell_length(result))):
         return 1.0
     least, most = now.sum(axis=0).clip(1) / before.sum(axis=0).clip(1)[::-1]
     if least < most:
@@ -29,6 +34,12 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
         note = "the periods have other shares of the weekdays, which no mode tells apart; compare whole weeks"
         warn(note, DaysLeftOut, 4)
     return float(np.clip(margin.sums.sum() / result.weights.sum(), least, most))
+
+
+def _named_days(options: InputOptions) -> Array:
+    """As `weekday_bounds`. Empty unless both ends are named."""
+    days = range(day_of(options.since), day_of(options.until) + 1) if options.since and options.until else ()
+    return np.array(weekday_bounds(sorted({*days} - {*map(day_of, options.closed or ())}), (), ()))
 
 
 def dates_tell_length(result: ResultFolder) -> bool:

@@ -17,14 +17,12 @@ import numpy as np
 from elastic_cp.client.anomalies.closures import Closures, closures
 from elastic_cp.client.anomalies.question import Question
 from elastic_cp.client.changes.comparison import FALSE_ALARMS
-from elastic_cp.client.changes.variation import TINY, least_score
+from elastic_cp.client.changes.variation import TELLING, TINY, least_score
 from elastic_cp.client.changes.verdict import CLOSED, Verdict, judge, judge_totals, with_true_worth
-from elastic_cp.client.changes.weeks import Weeks
+from elastic_cp.client.changes.weeks import UNUSUAL, Weeks, are_unusual
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, WORKDAYS
 
-UNUSUAL = 1.5
-"""The factor by which a day, or one earlier week's count, is of another kind than the rest."""
 LEAST_DAY_SCORE = 4.0
 CHANCE_FOR_A_CLOSURE = 0.05
 """That a label's total bears out a model's own error. A model seldom expects much where there is nothing."""
@@ -100,8 +98,20 @@ def judged(asked: Question, hours: Weeks, shape: list[int], *, is_counted: bool)
 
 def _kinds_of_days(by_day: Verdict) -> Array:
     """-1 for a day that is far quieter than before, and 1 for one that is far busier."""
-    levels = by_day.level / np.median(by_day.level[by_day.before.any(axis=0)].tolist() or 1)
-    return np.asarray((levels > UNUSUAL).astype(int) - (levels < 1 / UNUSUAL))
+    totals = (by_day.after.sum(axis=0) + 0.5) / (by_day.before.sum(axis=0) + 0.5)
+    ratios = (own / np.median(own[by_day.before.any(axis=0)].tolist() or 1) for own in (by_day.level, totals))
+    of_labels, of_all = ((own > UNUSUAL).astype(int) - (own < 1 / UNUSUAL) for own in ratios)
+    is_broad = (of_all != 0) & _have_most_moved(by_day)
+    return np.asarray(np.where(is_broad, of_all, of_labels * (of_labels != -of_all)))
+
+
+def _have_most_moved(labels: Verdict) -> Array:
+    """By day: far, and either way. On a holiday some fares fall and others rise, so they share no shift."""
+    after, before = labels.pair[:2]
+    is_far = (np.maximum(after, before) > UNUSUAL * np.minimum(after, before)) & (
+        labels.pair.deviates() ** 2 > 25
+    )
+    return np.asarray(is_far.sum(axis=0) > np.maximum(np.count_nonzero(before >= TELLING, axis=0) / 2, 1))
 
 
 def _scores(cells: Weeks, kinds: Array, chance: float) -> Array:
@@ -173,7 +183,7 @@ def _wholes(cells: Weeks) -> list[Whole]:
     """An unusual day is listed even in a week of such days, since its cells are judged against it."""
     whole = judge_totals(cells, labels := judge(cells))
     after, before, scores = whole.after[:, 0], whole.before[:, 0], np.abs(whole.score[:, 0])
-    is_shared = labels.are_shared(after, before) | (len(labels.score) == 1)
+    is_shared = labels.are_shared(after, before) | (len(labels.score) == 1) | _have_most_moved(labels)
     is_far = np.maximum(after, before) > UNUSUAL * np.minimum(after, before)
     is_far &= (
         np.abs(whole.pair.deviates()[:, 0]) >= LEAST_DAY_SCORE * labels.of_totals().dispersion[:, 0] ** 0.5
@@ -190,12 +200,7 @@ def _without_outliers(cells: Weeks) -> Weeks:
     if len(cells.sums) <= 3:
         return cells
     days, worth = cells.summed(-1), 1.0 if cells.worth is None else cells.worth[..., None]
-    is_seen = np.broadcast_to(days.exposure > 0, days.sums.shape)[1:]
-    rates = (days.sums / worth / (days.exposure + TINY))[1:]
-    median = np.nanmedian(np.where(is_seen | ~is_seen.any(axis=0), rates, np.nan), axis=0)
-    low, high = np.minimum(rates, median), np.maximum(rates, median)
-    is_far = is_seen & (high > UNUSUAL * low) & (high - low > 5 * np.sqrt(high + low))
-    is_far &= (is_seen & ~is_far).any(axis=0)
+    is_far = are_unusual(np.where(days.exposure > 0, days.sums / worth / (days.exposure + TINY), np.nan)[1:])
     is_kept = np.concatenate([np.ones_like(is_far[:1]), ~is_far])
     return cells.shaped(lambda own: own * is_kept) if is_far.any() else cells
 

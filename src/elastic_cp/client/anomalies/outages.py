@@ -11,9 +11,17 @@ from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import UNOBSERVED, folding_of, own_doubts_at
+from elastic_cp.client.results.odd_hours import ordinary_cells
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, day_of, hours_of
+from elastic_cp.tensor.days.calendar import (
+    DAYS_A_WEEK,
+    HOURS_A_DAY,
+    HOURS_A_WEEK,
+    Time,
+    day_of,
+    hours_of,
+)
 from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.cell_weights import Folding
@@ -30,11 +38,13 @@ def observed(
     result: ResultFolder, options: InputOptions, margin: Margin, axes: Sequence[Axis], like: Period
 ) -> Array:
     """In the shape of the cells of `like`, the result's model. Other modes' labels weigh as they do there."""
-    if (options := replace(options, unknown=margin.unknown or options.unknown)).unknown is None:
-        return np.ones((1, 1, 1))
+    options, days = replace(options, unknown=margin.unknown or options.unknown), sorted(dict(margin.days))
+    schema = _schema(result, options, margin.columns) if options.unknown else None
+    shares = ordinary_cells(days, {own.mode: own.texts for own in axes}, like.cells.shape, schema, options)
+    if schema is None:
+        return shares
     parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))
-    schema = _schema(result, options, margin.columns)
-    return _observed(result, schema, options, list(dict(margin.days)), parts, margin.clock, axes, like)
+    return np.asarray(shares * _observed(result, schema, options, days, parts, margin.clock, axes, like))
 
 
 def exact(shares: Array, period: Period) -> Array:

@@ -34,8 +34,10 @@ def stored(
         for axis in axes
     ]
     names += [DAY] * bool(clock)
-    table = sums.table(*names, HOUR) if model.cells.shape[2] > 1 else None
-    if table is None and (asked.is_by_hour or (table := sums.table(*names)) is None):
+    hours = [HOUR] * (model.cells.shape[2] > 1 and sums.is_whole(*names, HOUR))
+    if (asked.is_by_hour and not hours) or not (
+        sums.is_whole(*names) and (table := sums.table(*names, *hours))
+    ):
         return None
     places = [
         axis.places(text_array([str(label) for label in sums.labels[name].to_list()]))
@@ -56,7 +58,7 @@ def stored(
     cells, dark = folded(table.values * ~is_unknown), folded(is_unknown)
     days = np.bincount(places[len(axes)], minlength=DAYS_A_WEEK)[:, None] if clock else np.ones((1, 1))
     if not (has_hours := cells.shape == model.cells.shape):
-        cells = cells * (hours := model.cells + 1e-9) / hours.sum(axis=2, keepdims=True)
+        cells = cells * (usual := model.cells + 1e-9) / usual.sum(axis=2, keepdims=True)
     part = (days - dark).clip(0) / (np.maximum(model.weekdays, 1)[:, None] if clock else 1)
     is_lacking = np.zeros(shape[: len(axes)], bool)
     for at, name in enumerate(names[: len(axes)]):

@@ -90,7 +90,8 @@ def anomalies(
     for each in results:
         asked.check(each)
     stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where, value_is=value_is)
-    options = later_reading(result, stated | Options(allow_overlap=allow_overlap), multiline, count_rows)
+    stated |= Options(allow_overlap=allow_overlap, lookup=None if grouped else lookup)
+    options = later_reading(result, stated, multiline, count_rows)
     require_kind_of_value(options)
     summed, left_out = to_be_summed(asked, results, options.unknown)
     with contextlib.ExitStack() as stack:

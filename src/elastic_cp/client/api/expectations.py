@@ -20,6 +20,7 @@ from elastic_cp.client.options import Location, Options, Where, several
 from elastic_cp.client.results.counted_days import counted_weekdays
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
+from elastic_cp.client.results.hidden import WITHHELD
 from elastic_cp.client.results.imputed_shares import Filling
 from elastic_cp.client.results.modes import (
     has_the_dates,
@@ -39,7 +40,7 @@ from elastic_cp.client.unknown import given_cells
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
-from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.arrays import as_arrow, is_text
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, days_of, weekdays_of
 from elastic_cp.tensor.factor_files import require_a_match
 from elastic_cp.tensor.lookup import ABSENT, rows_among
@@ -95,7 +96,7 @@ def expected(
     asked, grouped = names, groupings(result, names, lookup)
     names = modes_behind(asked, grouped)
     axes, path = _axes(result, names), None if out is None else check_table_file(out, EXPECTED)
-    modes, observed = [axis.mode for axis in axes], None
+    modes, observed, left = [axis.mode for axis in axes], None, None
     doubts, weekdays = (
         with_thinned(result, doubts_of_filling(result)),
         _whole_weekdays(result, names) if per_week else [],
@@ -112,17 +113,19 @@ def expected(
             raise InputError(f"{result.location} expects cells with a 1, which --beside's sums do not count")
         check_size([result.shape[result.mode_index(mode)] for mode in modes])
         stated = Options(since=since, until=until, closed=closed, unknown=unknown, where=where)
-        options = later_reading(result, stated | Options(allow_overlap=allow_overlap), multiline, count_rows)
+        stated |= Options(allow_overlap=allow_overlap, lookup=None if grouped else lookup)
+        options = later_reading(result, stated, multiline, count_rows)
         beside = given_cells(beside) if result.summary.only_given else beside
         with as_paths(counted_as(result, beside)) as paths:
             margin = margin_of(result, paths, options, Question(modes, modes, None, None), cluster)
-        observed = _on_own_labels(result, axes, margin)
+        observed = _on_own_labels(result, axes, margin, grouped.values())
+        left = float(margin.sums.sum() - observed.sum())
     elif any(each is not None for each in (since, until, closed, unknown, where)):
         raise InputError(
             "--unknown, --where, --since, --until and --closed are for the input of --beside, "
             "and none is given"
         )
-    tables = (
+    tables: Iterable[pa.Table] = (
         table.select([*names, *table.column_names[len(names) :]])
         for table in _tables(result, axes, sums, scale, observed, doubts, weekdays)
     )
@@ -134,10 +137,39 @@ def expected(
         tables = (
             each.sort_by([(name, "ascending") for name in names]) for each in [pa.concat_tables(tables)]
         )
+    if withheld := [
+        name for name, mode in zip(asked, names, strict=True) if mode in result.summary.withheld_parts
+    ]:
+        note = f"the rows by {', '.join(withheld)} lack the labels that strip withheld, which are the last"
+        warn(f"{note} row; use the whole result", stacklevel=2)
+        rest = {EXPECTED: _of_the_withheld(result, modes, scale, scales), OBSERVED: left}
+        tables = _with_last_row(tables, withheld, rest)
     if path is None:
         return pa.concat_tables(tables)
     write_table_file(path, tables, EXPECTED)
     return path
+
+
+def _of_the_withheld(
+    result: ResultFolder, modes: Sequence[str], scale: float, scales: Scales
+) -> float | None:
+    """None unless the components are shares of the mean."""
+    loss, parts = loss_named(result.summary.loss_name), result.summary.withheld_parts
+    if loss.binary or not loss.nonnegative:
+        return None
+    kept = np.prod([1 - np.array(parts[mode]) for mode in modes if mode in parts], axis=0)
+    weights = math.prod((own @ result.matrix(mode) for mode, own in scales.items()), start=result.weights)
+    return float(scale * weights @ (1 - kept) / loss.model_for(np.ones(())))
+
+
+def _with_last_row(
+    tables: Iterable[pa.Table], named: Sequence[str], row: dict[str, Any]
+) -> Iterator[pa.Table]:
+    """A column of numbers cannot say "(withheld)", and is empty."""
+    for table in tables:
+        yield table
+    texts = [name for name in named if is_text(table.schema.field(name).type)]
+    yield pa.Table.from_pylist([row | dict.fromkeys(texts, WITHHELD)], table.schema)
 
 
 def _by_groups(table: pa.Table, by: Sequence[str], grouped: Iterable[Grouping]) -> pa.Table:
@@ -235,8 +267,10 @@ def _for_one_week(result: ResultFolder, by: Sequence[str]) -> tuple[float, Scale
     return 1.0, {days: 1 / counts.clip(1)[hours // HOURS_A_DAY % DAYS_A_WEEK]}
 
 
-def _on_own_labels(result: ResultFolder, axes: list[_Axis], margin: Margin) -> Array:
-    """The input's sums, in the order of the model's."""
+def _on_own_labels(
+    result: ResultFolder, axes: list[_Axis], margin: Margin, grouped: Iterable[Grouping]
+) -> Array:
+    """The input's sums, in the order of the model's. A new label counts with another of its group."""
     modes = [axis.mode for axis in axes]
     is_long = result.shape[result.mode_index(modes[0])] > MOST_SORTED
     labels = [
@@ -255,6 +289,12 @@ def _on_own_labels(result: ResultFolder, axes: list[_Axis], margin: Margin) -> A
         raise InputError("the input of --beside has none of the result's dates; say weekday for them in --by")
     for mode, theirs, own in zip(modes, margin.labels, rows, strict=True):
         require_a_match(mode, theirs.to_arrow(), own)
+    for grouping in grouped:
+        at = modes.index(grouping.mode)
+        members = {group: row for row, group in enumerate(grouping.of(labels[at]))}
+        new = np.flatnonzero(rows[at] == ABSENT)
+        groups = grouping.of(margin.labels[at].to_arrow().take(new), False)
+        rows[at][new] = [members.get(group, ABSENT) for group in groups]
     known = margin.sums[np.ix_(*(each != ABSENT for each in rows))]
     np.add.at(sums, np.ix_(*(each[each != ABSENT] for each in rows)), known)
     if lacking := [mode for mode, each in zip(modes, rows, strict=True) if ABSENT in each]:

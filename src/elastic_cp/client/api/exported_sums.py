@@ -57,7 +57,8 @@ async def fetched_sums(
         and not kept_sums.has_own_past(kept_sums.whole_dates(summary), origin.dates)
     ):
         earlier = stored_format.unpack(await packed(warm.rows, 1), Sums)
-        found[EARLIER] = earlier.lacking(partial(_are_left_out, record.spec.options))
+        earlier = earlier.lacking(partial(_are_left_out, record.spec.options))
+        found[EARLIER] = kept_sums.respelled(earlier, found[OWN])
     return found
 
 

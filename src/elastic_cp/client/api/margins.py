@@ -34,12 +34,14 @@ def later_reading(result: ResultFolder, stated: Options, multiline: bool, count_
         InputOptions.for_new_job(checked(result.rank, with_list_read(stated, result.summary.reading()))),
         result.summary.reading(),
     )
+    given = {new.column.lower() for new in own.lookup}
     options = replace(
         options,
         since=own.since,
         until=own.until,
         closed=own.closed,
         unknown=own.unknown or options.unknown,
+        lookup=(*own.lookup, *(old for old in options.lookup if old.column.lower() not in given)),
         value_is=own.value_is or options.value_is,
         multiline=multiline or options.multiline,
         allow_overlap=own.allow_overlap,

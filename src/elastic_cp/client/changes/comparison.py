@@ -51,6 +51,8 @@ class Comparison:
     listed: Array
     least: Array
     """About the share by which it must change to be listed. It is infinite without earlier counts."""
+    sure: Array
+    """The same, to be listed nine times in ten."""
     is_compared: Array
     """False where the two sides observed no weekday in common."""
     total: Change
@@ -103,7 +105,8 @@ def compare(
     before, after, change, low, high = (
         each[:, 0] for each in _figures(found, _with_shifts(found, whole), weeks, *weeks.one_card[:2])
     )
-    moves = found.least_move(FALSE_ALARMS / tables) + weeks.lost + weeks.one_card.fall
+    moves = found.least_moves(FALSE_ALARMS / tables) + weeks.lost + weeks.one_card.fall
+    least, sure = np.divide(moves[..., 0], before, out=np.full(moves.shape[:2], np.inf), where=before > 0)
     return Comparison(
         labels,
         before,
@@ -113,7 +116,8 @@ def compare(
         high,
         found.score[:, 0],
         listed[:, 0],
-        np.divide(moves[:, 0], before, out=np.full(len(before), np.inf), where=before > 0),
+        least,
+        sure,
         found.pair.weeks[:, 0] > 0,
         total,
         total if is_shared else None,

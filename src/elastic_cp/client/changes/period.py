@@ -21,13 +21,17 @@ class Period(msgspec.Struct, frozen=True):
     dates: tuple[date, ...] = ()
     """The whole days, rising. An input without dates has none."""
     incomplete: Mapping[date, float] = {}
-    """By date, the amount in rows that were dropped for an empty cell, or erased. It may be any label's."""
+    """By date, the amount in rows that were dropped for an empty cell. It may be any label's."""
     undated: float = 0.0
     """The amount in such rows that have no date. All of it may be of any one week."""
     uncounted: tuple[date, ...] = ()
     """The dates whose incomplete rows an earlier release dropped without counting them."""
     erased: float = 0.0
-    """The amount a week that these sums hold, and that was erased before the later period was read."""
+    """The amount a week by which erasures may have lowered the later side against this one."""
+    clock_changes: Sequence[tuple[date, int]] = ()
+    """The hours that were skipped or repeated."""
+    is_whole: bool = False
+    """As the earlier period, it is taken with all its dates, also those that the later one has."""
 
 
 @dataclass(frozen=True)

@@ -57,6 +57,12 @@ class Variation(NamedTuple):
         return np.asarray(np.sqrt(n * np.expm1((score * (8 * n + 3) / (8 * n + 1)) ** 2 / n)))
 
 
+def median_of(values: Array, axis: int) -> Array:
+    """Of those that are not NaN, and with the axis kept. Where all are, it is NaN without a warning."""
+    is_empty = np.isnan(values).all(axis, keepdims=True)
+    return np.where(is_empty, np.nan, np.nanmedian(np.where(is_empty, 0.0, values), axis, keepdims=True))
+
+
 def least_score(chance: float) -> float:
     """What a normal deviate exceeds, either way, with this chance."""
     return -NormalDist().inv_cdf(chance / 2)

@@ -26,6 +26,7 @@ from elastic_cp.client.changes.variation import (
     Variation,
     deviates,
     least_score,
+    median_of,
     moderated,
     pooled,
 )
@@ -40,7 +41,7 @@ USUAL_SPREAD, WIDE_SPREAD = 0.02, 0.05
 MOST_OF_A_CARD = 15_000
 """Events a week: one every 40 seconds, day and night."""
 MOST_TAIL = 4.0
-_FAR, _EVENT = 3.0, 6.0
+_FAR, _EVENT, _SURE = 3.0, 6.0, 3.5
 """In standard deviations."""
 _MEDIAN_SQUARE, _MOST_OF_KNOWN, _MOST_OF_OVERLAPPING = 0.455, 4, 2
 _MOST_OF_COMMON, _LEAST_WORTH = 30, 1e-4
@@ -136,16 +137,14 @@ class Verdict:
         """Where nothing has changed, anything is listed with at most this chance."""
         return np.asarray(np.abs(self.score) >= self._least_score(chance))
 
-    def least_move(self, chance: float) -> Array:
-        """About what a count must move by to be `listed`."""
+    def least_moves(self, chance: float) -> Array:
+        """What a count must move by to be `listed` half the time, and then nine times in ten."""
         score, dispersion = self._least_score(chance), self.variation.dispersion
         noise = np.sqrt(self.pair.before * (1 + 1 / self.pair.times) * self.blur)
         measured = noise * self.variation.t(score) * np.sqrt(dispersion)
         of_a_card = np.minimum(measured * self.tail, MOST_OF_A_CARD * self.pair.weeks)
-        return np.asarray(
-            np.max([measured, of_a_card, noise * score * np.sqrt(dispersion + self.assumed)], axis=0)
-            * self.worth
-        )
+        bar = np.max([measured, of_a_card, noise * score * np.sqrt(dispersion + self.assumed)], axis=0)
+        return np.asarray(np.stack([bar, bar + _SURE * noise * np.sqrt(dispersion)]) * self.worth)
 
     def _least_score(self, chance: float) -> float:
         return least_score(chance / max(1, int(np.count_nonzero(self.pair.after + self.pair.before))))
@@ -179,6 +178,8 @@ def judge(
     if len(sums) > 2:
         squares, freedom = _of_weeks(sums[1:], exposure[1:], has_shift)
         usual = pair.before / np.maximum(pair.weeks, 1)
+        if of_weeks:
+            freedom = freedom * ~_has_switched(_pair(sums[0], exposure[0], sums[1], exposure[1]))
         variation = variation.at_least(*moderated(squares, freedom, usual, sizes))
     if least:
         variation = variation.at_least(least.dispersion, least.freedom)
@@ -306,15 +307,9 @@ def _shift(pair: Pair, has_shift: bool) -> Shift:
     return Shift(level, others, before, are_open(others), dispersion)
 
 
-def _median(values: Array, axis: int) -> Array:
-    """Of those that are not NaN, and with the axis kept. Where all are, it is NaN without a warning."""
-    is_empty = np.isnan(values).all(axis, keepdims=True)
-    return np.where(is_empty, np.nan, np.nanmedian(np.where(is_empty, 0.0, values), axis, keepdims=True))
-
-
 def _median_level(pair: Pair, is_open: Array, votes: Array) -> Array:
     ratios = np.where(votes, pair.after / np.maximum(pair.before, TINY), np.nan)
-    medians = _median(ratios, 0)[0]
+    medians = median_of(ratios, 0)[0]
     after, before = ((each * is_open).sum(axis=0) + 0.5 for each in pair[:2])
     return np.asarray(np.where(votes.sum(axis=0) >= LEAST_VOTERS, medians, after / before).clip(1e-9))
 
@@ -350,6 +345,12 @@ def _assumed(pair: Pair, shift: Shift, sizes: Array, earlier: int) -> Array:
     return np.asarray(spread**2 * sizes)
 
 
+def _has_switched(step: Pair) -> Array:
+    """Whether a label has shut or opened since the week before. Its own past is then no noise."""
+    low, high = np.minimum(step.after, step.before), np.maximum(step.after, step.before)
+    return np.asarray((low <= CLOSED * high) & (high >= TELLING))
+
+
 def _of_weeks(sums: Array, exposure: Array, has_shift: bool) -> tuple[Array, Array]:
     """Each label's mean square, and its degrees of freedom, from each earlier period against the others."""
     whole, seen = sums.sum(axis=0), exposure.sum(axis=0)
@@ -375,11 +376,11 @@ def _of_days(sides: tuple[Array, ...], has_shift: bool) -> tuple[Array, Array]:
     is_kept = shift.is_open.reshape(shape)
     with np.errstate(all="ignore"):  # Of a label without counts.
         ratios = np.where(is_kept & (slots.before >= TELLING), slots.after / slots.before, np.nan)
-        own = _median(ratios, -1)
+        own = median_of(ratios, -1)
         for _ in range(2):
             after, before = ((each * is_kept).sum(axis=-1, keepdims=True) + 0.5 for each in slots[:2])
             squares = slots.deviates(np.where(own > 0, own, after / before)) ** 2 / blur
-            typical = _median(np.where(is_kept, squares, np.nan), -1)
+            typical = median_of(np.where(is_kept, squares, np.nan), -1)
             is_kept, own = is_kept & (squares <= _EVENT**2 * np.maximum(typical / _MEDIAN_SQUARE, 1)), own * 0
     freedom = (is_kept.sum(axis=-1) - 1.0).clip(0)
     return (squares * is_kept).sum(axis=-1) / freedom.clip(1), freedom

@@ -7,13 +7,15 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from elastic_cp.client.changes.period import CannotTell, Counts
-from elastic_cp.client.changes.variation import TINY
+from elastic_cp.client.changes.period import CannotTell, Counts, Period
+from elastic_cp.client.changes.variation import TINY, median_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
 
+UNUSUAL = 1.5
+"""The factor by which a day, or one earlier week's count, is of another kind than the rest."""
 MOST_WEEKS = 12
-"""Before the period. Earlier ones are of another season."""
+"""Before the period, unless that is longer. Earlier ones are of another season."""
 
 
 class OneCard(NamedTuple):
@@ -140,7 +142,7 @@ def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until
             worth[:, column] * seen[rows[source]] if isinstance(worth, np.ndarray) else worth * values
         )
         days[week, slot] += 1
-        erased[week, slot] += own.period.erased / shape[2] * (source > 0)
+        erased[week, slot] += own.period.erased / shape[2]
         incomplete[week, slot] += own.period.incomplete.get(own.period.dates[column], 0) if is_dated else 0
     scales = days[0] / days[1:].sum(axis=0).clip(1)
     more = float(incomplete[0] @ days[1:].any(axis=0) - incomplete[1:].sum(axis=0) @ scales)
@@ -189,34 +191,43 @@ def worth_of(sums: Array, squares: Array) -> Array:
     return np.asarray(np.divide(squares, sums, out=np.full(sums.shape, common), where=squares * sums > 0))
 
 
-def week_numbers(periods: Sequence[Sequence[date]], since: date, until: date) -> list[dict[date, int]]:
+def are_unusual(rates: Array) -> Array:
+    """Where three periods or more along the first axis are not NaN: those far from their median."""
+    is_seen, median = ~np.isnan(rates), median_of(rates, 0)
+    low, high = np.minimum(rates, median), np.maximum(rates, median)
+    is_far = (high > UNUSUAL * low) & (high - low > 5 * np.sqrt(high + low))
+    return np.asarray(is_far & (is_seen & ~is_far).any(axis=0) & (is_seen.sum(axis=0) >= 3))
+
+
+def week_numbers(periods: Sequence[Period], since: date, until: date) -> list[dict[date, int]]:
     """Of each period's compared dates: 0 on the later side, and from 1 on the week, counted backwards.
 
     The later side is of the first period. An earlier date is of the first that has it.
     """
-    known = [(day, source) for source, dates in enumerate(periods) for day in dates][::-1]
+    known = [(day, source) for source, own in enumerate(periods) for day in own.dates][::-1]
     before, end = {day: source for day, source in known if day < since}, since - timedelta(1)
-    if not before:  # Such as another network's rows of the same dates.
+    if periods[-1].is_whole or not before:  # Such as another network's rows of the same dates.
         before = {day: source for day, source in known if source}
         end = max(before, default=end)
     ages = {day: (end - day).days // DAYS_A_WEEK for day in sorted(before)}
-    weeks = {age: week for week, age in enumerate(sorted(set(ages.values()))[:MOST_WEEKS], 1)}
+    most = None if periods[-1].is_whole else max(MOST_WEEKS, (until - since).days // DAYS_A_WEEK + 1)
+    weeks = {age: week for week, age in enumerate(sorted(set(ages.values()))[:most], 1)}
     found = [
         {day: weeks[age] for day, age in ages.items() if age in weeks and before[day] == source}
         for source in range(len(periods))
     ]
-    found[0] |= dict.fromkeys((day for day in periods[0] if since <= day <= until), 0)
+    found[0] |= dict.fromkeys((day for day in periods[0].dates if since <= day <= until), 0)
     return found
 
 
 def _by_date(sources: Sequence[Counts], since: date | None, until: date | None) -> list[_Column]:
-    periods = [own.period.dates for own in sources]
-    last = until or max(periods[0])
+    periods = [own.period for own in sources]
+    last = until or max(periods[0].dates)
     first = since or last - timedelta(DAYS_A_WEEK - 1)
     columns = [
         _Column(source, column, weeks[day], day.weekday())
         for source, weeks in enumerate(week_numbers(periods, first, last))
-        for column, day in enumerate(periods[source])
+        for column, day in enumerate(periods[source].dates)
         if day in weeks
     ]
     if not (after := {own.slot for own in columns if not own.week}):

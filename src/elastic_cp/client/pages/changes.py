@@ -15,15 +15,15 @@ from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.pages.coverage import period
 from elastic_cp.client.results.counts import HOUR_OF_DAY, WEEKDAY, Counted, counted
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.hidden import were_shown
 from elastic_cp.client.results.modes import has_the_dates, label_text, named, numbering_of, plural, time_of
+from elastic_cp.client.results.shown_changes import shown_by
 from elastic_cp.client.results.summary import Summary
-from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK
 from elastic_cp.tensor.days.period import LEAST_HOURS_CUT
 from elastic_cp.tensor.sums.tables import HOUR
 
 _WITHOUT_DATES = re.compile(r"\d{4}-\d\d-\d\d")
+_HOURS = "hours of the day"
 MOST_OF_A_KIND = 4
 MOST_NAMES = 20
 
@@ -67,6 +67,8 @@ class Changes:
     """The dates of each side, unless they are private or unknown."""
     days: tuple[int, int] = (0, 0)
     """How many each side has."""
+    is_a_part: bool = False
+    """Whether the later side is only the input's newest days."""
     total: Change | None = None
     moved_with_it: list[str] = field(default_factory=list)
     """The kinds of labels that share the total's change."""
@@ -80,7 +82,11 @@ class Changes:
     needs_cards: bool = False
     unobserved: list[str] = field(default_factory=list)
     """The labels and days that only one side observed."""
+    withheld: list[str] = field(default_factory=list)
     has_outages: bool = False
+    has_clock_change: bool = False
+    unusual: list[str] = field(default_factory=list)
+    """The earlier days that are left out."""
     may_be_cut: bool = False
     erased: float = 0.0
     has_incomplete_rows: bool = False
@@ -109,6 +115,10 @@ def changes(result: ResultFolder, shown: Summary, hidden: Collection[str]) -> Ch
     origin = shown.warm_start if page.is_from_warm_start else None
     page.may_be_cut = shown.has_partial_days or bool(origin and origin.may_be_cut)
     page.may_be_cut |= any(lacking.bit_count() >= LEAST_HOURS_CUT for _, lacking in shown.weekday_hours)
+    page.is_a_part = bool(found.sides.weeks[: len(found.sides.periods[0].dates)].any())
+    page.unusual = [
+        str(period([day])) if page.after else f"a {DAY_NAMES[day.weekday()]}" for day in found.sides.unusual
+    ]
     page.needs_cards = found.needs_cards
     page.erased = found.sides.periods[-1].erased
     page.has_incomplete_rows = any(own.incomplete or own.undated for own in found.sides.periods)
@@ -120,10 +130,12 @@ def changes(result: ResultFolder, shown: Summary, hidden: Collection[str]) -> Ch
     if timed and (page.after or set(timed).isdisjoint(hidden)):
         _add(page, "days", found.compared(WEEKDAY), DAY_NAMES)
         if HOUR in found.sides.sums.labels:
-            by_hour = found.compared(HOUR_OF_DAY)
-            _add(
-                page, "hours of the day", by_hour, [f"The hour from {hour:02d}:00" for hour in by_hour.labels]
-            )
+            page.has_clock_change = bool(found.sides.clock_changes)
+            try:
+                by_hour = found.compared(HOUR_OF_DAY)
+                _add(page, _HOURS, by_hour, [f"The hour from {hour:02d}:00" for hour in by_hour.labels])
+            except CannotTell:  # A copy has no sums by hour and station, so an outage takes whole hours.
+                page.uncompared.append(_HOURS)
     told = {*(mode for mode in found.modes if mode not in hidden), *timed * ("days" in page.compared)}
     page.uncompared += [plural(result, mode) for mode in result.modes if mode not in told]
     page.groups.sort(key=lambda group: -_size(group.changes[0]))
@@ -137,9 +149,10 @@ def _lacking_days(found: Counted, whole: Comparison, *, are_shown: bool) -> list
         [since + timedelta(n) for n in range((until - since).days + 1)] if since and until else []
     )
     is_observed = found.sides.summed(None)[1][0]
-    dates = [day for own in found.sides.periods for day in own.dates]
     seen = [
-        (day, week > 0) for day, week, own in zip(dates, found.sides.weeks, is_observed, strict=False) if own
+        (day, week > 0)
+        for day, week, own in zip(found.sides.dates, found.sides.weeks, is_observed, strict=False)
+        if own
     ]
     after, before = (
         {day for day, is_past in seen if not is_past},
@@ -168,17 +181,22 @@ def _add_components(page: Changes, shown: Summary) -> None:
 def _add_labels(page: Changes, found: Counted, result: ResultFolder, mode: str) -> None:
     noun, time, numbering = plural(result, mode), time_of(result, mode), numbering_of(result, mode)
     try:
-        compared = found.compared(mode)
+        shown = shown_by(result, found, mode)
     except CannotTell:
         page.uncompared.append(noun)
         return
-    is_shown = were_shown(result, mode, text_array(compared.labels))
+    compared = shown.compared
+
+    def name_of(label: str) -> str:
+        return named(label_text(int(label) if time and label.isdecimal() else label, time, numbering), mode)
+
     names = [
-        named(label_text(int(label) if time and label.isdecimal() else label, time, numbering), mode)
-        if shows
-        else None
-        for label, shows in zip(compared.labels, is_shown, strict=True)
+        name_of(own) if shows else None for own, shows in zip(compared.labels, shown.is_shown, strict=True)
     ]
+    if shown.note:
+        page.withheld.append(shown.note + ". Some of those have changed" * shown.has_changed)
+    if changed := [name_of(compared.labels[row]) for row in shown.changed]:
+        page.turnover.append(Names(f"Changed {noun} whose counts are withheld", changed))
     listed = _add(page, noun, compared, names)
     page.unobserved += [
         name

@@ -22,6 +22,7 @@ from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
 
 MOST_ERROR = 0.02
+TIE = 0.01
 _BATCH_ROWS = 1 << 13
 
 
@@ -99,9 +100,10 @@ def sizes_of(result: ResultFolder, mode: str, names: Sequence[str], unit: float 
 
 
 def _largest(counts: Array) -> Array:
-    most, largest = counts.max(axis=0), np.zeros(counts.shape[1], np.int32)
+    """The first of those that tie, as a commuter's mornings and evenings do but for their last digits."""
+    most, largest = counts.max(axis=0) * (1 - TIE), np.zeros(counts.shape[1], np.int32)
     for component in reversed(range(len(counts))):  # `argmax` would turn the whole array first.
-        largest[counts[component] == most] = component
+        largest[counts[component] >= most] = component
     return largest
 
 

@@ -26,7 +26,7 @@ from elastic_cp.client.results.counts import (
     observed_by,
     require_read_alike,
 )
-from elastic_cp.client.results.division import Divided, Patterns
+from elastic_cp.client.results.division import Patterns
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
@@ -105,12 +105,10 @@ def _sizes(stages: Sequence[Stage]) -> list[Sizes | str]:
             counted = _against(first, result)
             if result.summary.identity not in alike:
                 require_read_alike(counted, differences(*readings), unchecked(*readings))
-            compared, divided = counted.compared(COMPONENT, len(stages) - 1), counted.divided
-            found.append(
-                _with_shares(compared.after, divided.covered, divided, compared, _drifted(counted, stage))
-            )
+            compared, covered = counted.compared(COMPONENT, len(stages) - 1), counted.divided.covered
+            found.append(_with_shares(counted, covered, compared, _drifted(counted, stage)))
             if isinstance(start, str):
-                start = _of_first(first, divided.covered)
+                start = _of_first(first, covered)
         except CannotTell as why:
             found.append(str(why))
     return [start, *found]
@@ -141,14 +139,13 @@ def _of_first(first: ResultFolder, covered_beside_next: Array) -> Sizes:
     has_gaps = any(table.unknown is not None and table.unknown.any() for table in own.sums.tables)
     has_gaps |= bool(ends[0] and ends[1] and len(own.period.dates) <= (ends[1] - ends[0]).days)
     covered = np.minimum(divided.covered, covered_beside_next if has_gaps else 1)
-    return _with_shares(
-        divided.sums[:, : len(own.period.dates) or 1].sum(axis=1), covered, divided, None, divided.is_changed
-    )
+    return _with_shares(counted, covered, None, divided.is_changed)
 
 
-def _with_shares(
-    counts: Array, covered: Array, divided: Divided, compared: Comparison | None, drifted: Array
-) -> Sizes:
+def _with_shares(counted: Counted, covered: Array, compared: Comparison | None, drifted: Array) -> Sizes:
+    """A weight has all that the period observed, also in cells that the comparison leaves out."""
+    divided = replace(counted, sides=counted.sides.as_observed()).divided
+    counts = divided.sums[:, counted.sides.weeks == 0].sum(axis=1)
     weights = np.where(covered >= LEAST_COVERED, counts, np.nan)
     return Sizes(weights, weights / ((counts.sum() + divided.unexplained) or 1), compared, drifted)
 

@@ -19,10 +19,12 @@ from msgspec.structs import replace
 from elastic_cp.client.changes.comparison import Comparison, compare, tail_of_cards
 from elastic_cp.client.changes.period import CannotTell, Period
 from elastic_cp.client.changes.verdict import MOST_OF_A_CARD
+from elastic_cp.client.changes.weeks import week_numbers
 from elastic_cp.client.results.division import Divided, Patterns, divided
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.kept_sums import whole_days
 from elastic_cp.client.results.layout import EARLIER
+from elastic_cp.client.results.odd_hours import clock_changes
 from elastic_cp.client.results.patterns import earlier_patterns, own_patterns
 from elastic_cp.client.results.readings import MOSTLY_SLIGHT
 from elastic_cp.client.results.sides import OF_PERIODS, Observed, Sides
@@ -35,7 +37,7 @@ from elastic_cp.client.results.summary import (
     stand_for_months,
 )
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, date_of
+from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, date_of, day_of
 from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.labelling.subjects import is_among
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums
@@ -89,19 +91,17 @@ class Counted:
             raise CannotTell(f"the result has no sums by {by[1:]} on both sides; give the input")
         return self._compared(labels, sums, np.broadcast_to(observed, sums.shape), squares, tables)
 
-    def grouped(self, mode: str, groups: Sequence[str]) -> Comparison:
-        """By the groups of a mode's labels. An empty one leaves its label out.
+    def grouped(self, mode: str, names: Sequence[str], rows: Array) -> Comparison:
+        """By the groups of a mode's labels. `rows` has each label's place among their names.
 
         So that a group has the same members on both sides, one that missed a day is left out of that weekday.
         """
         (sums, observed), slots = self.sides.summed(mode), self.sides.slots
         counts = np.stack([observed[:, slots == slot].all(axis=1) for slot in slots], axis=1)
-        names, rows = np.unique(groups, return_inverse=True)
         totals, members = np.zeros((2, len(names), len(slots)))
         np.add.at(totals, rows, sums * counts)
         np.add.at(members, rows, counts)
-        kept = names != ""
-        return self._compared(names[kept].tolist(), totals[kept], members[kept] > 0, self.worth, None)
+        return self._compared(names, totals, members > 0, self.worth, None)
 
     def _compared(
         self,
@@ -188,11 +188,15 @@ def counted(result: ResultFolder, since: date | None = None, until: date | None 
         since = since or (
             first if is_apart and until == last else max(first, until - timedelta(DAYS_A_WEEK - 1))
         )
+    elif since or until:
+        raise CannotTell("the result has no dates, so --since and --until choose nothing; omit them")
     if not (earlier or (since and own.period.dates and own.period.dates[0] < since)):
         raise CannotTell(_why_no_past(summary))
     if origin and earlier and not own.period.dates:
         _require_like_lengths(summary, origin)
-    sides = sides_of(own if earlier else _with_erased_days(own, summary), earlier, since, until)
+    if since and until and not earlier:
+        own = _with_erased_days(own, summary, since, until)
+    sides = sides_of(own, earlier, since, until)
     found = Counted(sides, _blended(result, sides), _worth(summary), bool(summary.unfitted_cards))
     if origin and len(sides.periods) > 1:
         require_read_alike(found, origin.read_differently, origin.unchecked)
@@ -217,6 +221,7 @@ def counted_against(
 ) -> Counted:
     """Another period's sums against the result's own, in its patterns. `its` is that period's summary."""
     own = observed_by(result)
+    own = own._replace(period=replace(own.period, is_whole=True))
     if its:
         own = _with_erased(own, result.summary.dataset, its)
         if not own.period.dates:
@@ -259,7 +264,7 @@ def observed_by(result: ResultFolder) -> Observed:
         raise CannotTell("the values are not known to be counts; if they are, fit with --value-is count")
     if DAY in sums.labels and not len(sums.labels[DAY]):
         raise CannotTell("no date is known to be a whole day; name the period with --since and --until")
-    return Observed(sums, _period(sums, summary.incomplete, _mean_value(summary)))
+    return Observed(sums, _period(sums, summary.incomplete, summary))
 
 
 def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
@@ -268,8 +273,9 @@ def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
     return (named[0], named[1]) if named[0] and named[1] else (period.dates[0], period.dates[-1])
 
 
-def _period(sums: Sums, rows: Incomplete | None, mean_value: float) -> Period:
+def _period(sums: Sums, rows: Incomplete | None, summary: Summary) -> Period:
     """`rows` are those that it lacks for an empty cell."""
+    mean_value = _mean_value(summary)
     dates, rows = (
         tuple(map(date_of, sums.labels[DAY].values.tolist())) if DAY in sums.labels else (),
         rows or Incomplete(),
@@ -280,22 +286,29 @@ def _period(sums: Sums, rows: Incomplete | None, mean_value: float) -> Period:
         return Period(undated=(rows.undated + sum(rows.by_day.values())) * mean_value)
     by_date = {date_of(day): count * mean_value for day, count in rows.by_day.items()}
     uncounted = tuple(map(date_of, rows.uncounted_days))
-    return Period(dates, incomplete=by_date, undated=rows.undated * mean_value, uncounted=uncounted)
+    odd = clock_changes(dates if summary.dates else (), summary.reading())
+    return Period(dates, by_date, rows.undated * mean_value, uncounted, clock_changes=odd)
 
 
 def _handed_on(result: ResultFolder, origin: Origin) -> Observed | None:
     if (sums := result.sums(EARLIER)) is None or (DAY in sums.labels and not len(sums.labels[DAY])):
         return None
-    period = _period(sums, origin.incomplete, _mean_value(result.summary))
+    period = _period(sums, origin.incomplete, result.summary)
     return _with_erased(Observed(sums, period), origin.dataset, result.summary)
 
 
-def _with_erased_days(own: Observed, summary: Summary) -> Observed:
-    """Within one window, erased riders may have travelled more in its newest week than before."""
-    lost = dict(own.period.incomplete)
-    for day, rows in summary.dataset.erased_rows.by_day.items() if summary.dataset else ():
-        lost[date_of(day)] = lost.get(date_of(day), 0) + rows * _mean_value(summary)
-    return own._replace(period=replace(own.period, incomplete=lost))
+def _with_erased_days(own: Observed, summary: Summary, since: date, until: date) -> Observed:
+    """Both sides of a window lack the erased riders. But those may have travelled more on the later one."""
+    erased, weeks = (
+        summary.dataset.erased_rows.by_day if summary.dataset else {},
+        week_numbers([own.period], since, until)[0],
+    )
+    after, before = (
+        np.mean([erased.get(day_of(day), 0) for day in weeks if bool(weeks[day]) == is_past] or 0)
+        for is_past in (False, True)
+    )
+    weekly = max(float(after - before), 0) * DAYS_A_WEEK * _mean_value(summary)
+    return own._replace(period=replace(own.period, erased=weekly))
 
 
 def _with_erased(earlier: Observed, read: DatasetVersion | None, later: Summary) -> Observed:

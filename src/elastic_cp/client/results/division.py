@@ -53,7 +53,7 @@ class Divided(NamedTuple):
     variances: Array
     observed: Array
     covered: Array
-    """By component, the part of its usual count that lies in the compared cells and weekdays."""
+    """By component, the part of its usual count that the later side observed, and the earlier one too."""
     unexplained: float
     """The later side's counts in new patterns."""
     is_changed: Array
@@ -222,8 +222,11 @@ def _covered(sides: Sides, main: _Cells) -> Array:
         np.zeros(main.usual.shape),
         np.bincount(sides.slots[sides.weeks == 0], minlength=DAYS_A_WEEK),
     )
+    seen = np.zeros(usual.shape)
     for slot in np.unique(sides.slots):
         own = sides.slots == slot
+        later, earlier = is_known[own & (sides.weeks == 0)], is_known[own & (sides.weeks > 0)]
+        seen[slot] = (later.sum(axis=0) * earlier.any(axis=0)).ravel()
         usual[slot] = (
             (table.values[own] * is_known[own]).sum(axis=0) / is_known[own].sum(axis=0).clip(1)
         ).ravel()
@@ -232,8 +235,8 @@ def _covered(sides: Sides, main: _Cells) -> Array:
             np.arange(sides.since.toordinal() - 1, sides.until.toordinal()) % DAYS_A_WEEK,
             minlength=DAYS_A_WEEK,
         )
-    kept, whole = main.attributed(np.array([usual * main.kept.is_common.reshape(usual.shape), usual]))
-    return np.asarray(main.times[0] @ kept / (days @ whole).clip(1e-9))
+    kept, whole = main.attributed(np.array([usual * seen, usual * days[:, None]])).sum(axis=1)
+    return np.asarray(kept / whole.clip(1e-9))
 
 
 def _changed(parts: Sequence[_Cells], growth: Array, worth: float, tables: int, one_card: float) -> Array:

@@ -45,9 +45,14 @@ def hidden_modes(result: ResultFolder, hide: Collection[str] = ()) -> dict[str, 
     return {mode: reason for mode, reason in reasons.items() if reason}
 
 
+def is_shown_in_part(result: ResultFolder, mode: str) -> bool:
+    """Whether each of its labels needs ten riders."""
+    return mode in result.summary.common_labels and not _is_public(result, mode)
+
+
 def are_shown(result: ResultFolder, mode: str, labels: pa.Array) -> Array:
     """Of a mode that is not hidden as a whole."""
-    if mode not in result.summary.common_labels or _is_public(result, mode):
+    if not is_shown_in_part(result, mode):
         return np.ones(len(labels), bool)
     return label_tables.looked_up(labels, label_tables.unpacked(result.summary.common_labels)[mode]) > 0
 

@@ -17,11 +17,12 @@ from msgspec.structs import replace
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.layout import EARLIER, OWN
 from elastic_cp.client.results.modes import are_personal, has_other_dates, time_of
-from elastic_cp.client.results.observed import folding_of
+from elastic_cp.client.results.odd_hours import night_to_come
 from elastic_cp.client.results.summary import Origin, Summary, stand_for_months
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, are_months, day_of, days_of, weekdays_of
 from elastic_cp.tensor.days.incomplete import Incomplete
+from elastic_cp.tensor.factor_files import matched
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.users import HANDFUL
 from elastic_cp.tensor.source import InputOptions
@@ -34,7 +35,7 @@ HISTORY_DAYS = 7 * DAYS_A_WEEK
 LEAST_CUT = 0.02
 """Of a day's counts."""
 FEW_ROWS = 0.001
-"""Of a period's. If more were erased or incomplete, the weeks before it are handed on no further."""
+"""Of a period's. If more were erased or undated, the weeks before it are handed on no further."""
 
 
 def as_exported(sums: Sums, summary: Summary) -> Sums:
@@ -47,10 +48,23 @@ def as_exported(sums: Sums, summary: Summary) -> Sums:
     )
     if DAY in sums.labels:
         sums = sums.among({DAY: joined(DAY, [sums.labels[DAY], _days(summary.dates)])})
-    if summary.unknown_in and (folding := folding_of(summary)):
-        options = msgspec.convert(summary.options, InputOptions)
-        sums = with_outages(sums, summary.unknown_in, options, folding.period if folding.is_timed else None)
+    options = msgspec.convert(summary.options, InputOptions)
+    if summary.unknown_in and options.unknown and options.unknown.packed:
+        sums = with_outages(sums, summary.unknown_in, options, summary.ends)
     return sums
+
+
+def respelled(earlier: Sums, own: Sums) -> Sums:
+    """With a later period's spelling of each label that the warm start matches."""
+    labels, busiest = dict(earlier.labels), dict(earlier.busiest)
+    for mode in (axis for axis in labels if axis in own.labels and axis not in TIME):
+        old, new = labels[mode].as_text().to_list(), own.labels[mode].as_text().to_list()
+        places = matched(own.labels[mode], labels[mode]).tolist()
+        spellings = {old[place]: label for label, place in zip(new, places, strict=True) if place >= 0}
+        labels[mode] = Labels.from_strings([spellings.get(label, label) for label in old])
+        if mode in busiest:
+            busiest[mode] = {spellings.get(label, label): most for label, most in busiest[mode].items()}
+    return replace(earlier, labels=labels, busiest=busiest)
 
 
 def shared(found: Mapping[str, Sums], whole: Summary, summary: Summary) -> dict[str, Sums]:
@@ -147,12 +161,21 @@ def to_hand_on(result: ResultFolder, since: date | None, until: date | None) -> 
 
 
 def _has_lacked_rows(summary: Summary, origin: Origin) -> bool:
-    """A later comparison is told only of the erased and incomplete rows of its warm start's own period."""
+    """Of the weeks before its warm start's own, a comparison is told only of dated incomplete rows."""
     rows = origin.incomplete or Incomplete()
-    lacking = rows.undated + sum(rows.by_day.values())
+    lacking = rows.undated
     if origin.dataset and summary.dataset:
         lacking += summary.dataset.erased_rows.since(origin.dataset.erased_rows).rows
     return bool(rows.uncounted_days) or lacking > FEW_ROWS * (summary.nnz + summary.repeats)
+
+
+def incomplete_to_hand_on(summary: Summary) -> Incomplete | None:
+    """With the incomplete rows of the earlier days that it may hand on."""
+    rows, older = summary.incomplete, summary.warm_start and summary.warm_start.incomplete
+    if not (rows and older and summary.dates):
+        return rows
+    days = range(day_of(max(summary.dates)) - HISTORY_DAYS, day_of(min(summary.dates)))
+    return replace(rows, by_day={day: own for day, own in older.by_day.items() if day in days} | rows.by_day)
 
 
 def whole_dates(summary: Summary) -> set[date]:
@@ -178,9 +201,13 @@ def _whole_days(sums: Sums, summary: Summary) -> Sums:
         night = replace(night, labels=night.labels | {DAY: _days([min(whole)])})
         kept = total([kept, night])
     lacking = np.array([own for _, own in summary.weekday_hours] or [0] * DAYS_A_WEEK)
-    if not (lacking := lacking[weekdays_of(kept.labels[DAY].values)]).any():
+    lacking, hourly = lacking[weekdays_of(kept.labels[DAY].values)], {HOUR: Labels(np.arange(HOURS_A_DAY))}
+    options = summary.reading()
+    if options.day_starts_s and len(lacking) and (by_hour := kept.among(hourly).over(DAY, HOUR)) is not None:
+        lacking[-1] |= sum(1 << hour for hour in night_to_come(by_hour / summary.event_worth, options))
+    if not lacking.any():
         return kept
-    kept = kept.among({HOUR: Labels(np.arange(HOURS_A_DAY))})
+    kept = kept.among(hourly)
     is_cut = Table(TIME, (lacking[:, None] >> np.arange(HOURS_A_DAY)) & 1)
 
     def marked(table: Table) -> Table:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import FORMAT_WITH_COUNTED_RIDERS, hidden_modes
+from elastic_cp.client.results.kept_sums import incomplete_to_hand_on
 from elastic_cp.client.results.observed import WHOLE, doubts_of
 from elastic_cp.client.results.people import handfuls, spreads_to_keep
 from elastic_cp.client.results.readings import reading_of
@@ -45,7 +46,7 @@ def origin_of(earlier: ResultFolder) -> Origin:
         dates=summary.ends,
         has_counts=summary.has_counts and not summary.omitted_components,
         dataset=summary.dataset,
-        incomplete=summary.incomplete,
+        incomplete=incomplete_to_hand_on(summary),
         weekdays=summary.weekdays,
         may_be_cut=summary.may_be_cut,
         spread=spreads,

@@ -3,9 +3,13 @@
 Rules:
 - A label's day is not compared if outages took over half of it. Nothing else is lost with it.
 - Any other cell that an outage touched is left out of that weekday in every week, on both sides.
+- Against a week or less, an unusual earlier day, such as a holiday, is left out.
+- An hour that the clocks skipped or repeated is left out where hours are compared.
 - A label that one side lacks may be one that it withheld, unless it is far busier than all of those were.
 """
 
+import dataclasses
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import date
@@ -15,12 +19,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.client.changes.period import CannotTell, Counts, Period
-from elastic_cp.client.changes.weeks import week_numbers
+from elastic_cp.client.changes.variation import median_of
+from elastic_cp.client.changes.weeks import are_unusual, week_numbers
 from elastic_cp.client.results.withheld import MOST_GROWTH
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.sums.tables import DAY, WHOLE_INPUT, Axes, Busiest, Sums, Table, aligned
+from elastic_cp.tensor.sums.tables import DAY, HOUR, WHOLE_INPUT, Axes, Busiest, Sums, Table, aligned
 
 OF_PERIODS = "day date week month quarter year period"
 """What a mode of numbers may be named for, whose labels move on from one period to the next."""
@@ -60,23 +65,53 @@ class Sides:
     until: date | None
     busiest: tuple[Busiest, ...]
     """By period."""
+    unusual: tuple[date, ...] = ()
+    """The earlier dates that are left out."""
 
     @staticmethod
-    def of(later: Observed, earlier: Observed | None, since: date | None, until: date | None) -> "Sides":
+    def of(
+        later: Observed,
+        earlier: Observed | None,
+        since: date | None,
+        until: date | None,
+        *,
+        is_sifted: bool = True,
+    ) -> "Sides":
         """Dated periods need both ends. The earlier one gives the dates that the later one lacks."""
         sides = [later, earlier] if earlier else [later]
         busiest = tuple(own.sums.busiest for own in sides)
         if not (since and until):
             periods = tuple(own.period for own in sides)
             return Sides(_joined(sides), periods, np.arange(2), np.zeros(2, int), None, None, busiest)
-        chosen = week_numbers([own.period.dates for own in sides], since, until)
+        chosen = week_numbers([own.period for own in sides], since, until)
         chosen = chosen if chosen[-1] else chosen[:1]
         sides = [_on_dates(own, list(dates)) for own, dates in zip(sides, chosen, strict=False)]
         columns = np.array([(week, day.weekday()) for own in chosen for day, week in own.items()], int)
         periods = tuple(own.period for own in sides)
-        return Sides(
+        found = Sides(
             _joined(sides), periods, columns[:, 0], columns[:, 1], since, until, busiest[: len(sides)]
         )
+        is_short = (until - since).days < DAYS_A_WEEK and not periods[-1].is_whole
+        if not (unusual := found.unusual_dates() if is_short and is_sifted and found.weeks.any() else ()):
+            return found
+        usual = [_on_dates(own, [day for day in own.period.dates if day not in unusual]) for own in sides]
+        found = Sides.of(usual[0], usual[1] if usual[1:] else None, since, until, is_sifted=False)
+        return dataclasses.replace(found, unusual=tuple(sorted(unusual)))
+
+    def as_observed(self) -> "Sides":
+        """With nothing left out for an outage."""
+        tables = tuple(replace(own, unknown=None) for own in self.sums.tables)
+        return dataclasses.replace(self, sums=replace(self.sums, tables=tables))
+
+    def unusual_dates(self) -> set[date]:
+        """Those of the earlier side that stand out from their weeks and their weekdays, as holidays do."""
+        sums, observed = (own[0] for own in self.summed(None))
+        rates = np.full((self.weeks.max() + 1, DAYS_A_WEEK), np.nan)
+        rates[self.weeks, self.slots] = np.where(observed, sums, np.nan)
+        with np.errstate(divide="ignore", invalid="ignore"):  # Of a weekday without service.
+            levels = median_of(rates[1:] / median_of(rates[1:], 0), 1)
+            is_far = are_unusual(rates[1:] / levels)[self.weeks - 1, self.slots]
+        return set(itertools.compress(self.dates, is_far & (self.weeks > 0)))
 
     def kept(self, table: Table, by: str | None = None) -> Kept:
         """Of a table whose first axis is that of days."""
@@ -105,7 +140,22 @@ class Sides:
         if not found:
             raise CannotTell(f"the sums by {by} were not kept, since it has too many labels or is private")
         sums, observed = max(found, key=lambda own: np.abs(own[0]).sum())
+        if by == HOUR:
+            observed = observed.copy()
+            for column, hour in self.clock_changes:
+                observed[column] &= self.sums.labels[HOUR].values != hour
         return np.atleast_2d(sums.T), np.atleast_2d(observed.T)
+
+    @property
+    def dates(self) -> list[date]:
+        """By column."""
+        return [day for own in self.periods for day in own.dates]
+
+    @property
+    def clock_changes(self) -> list[tuple[int, int]]:
+        """Columns with their odd hours."""
+        odd = {each for own in self.periods for each in own.clock_changes}
+        return [(column, hour) for column, own in enumerate(self.dates) for day, hour in odd if day == own]
 
     def counts(
         self,

@@ -4,28 +4,95 @@ An outage that names a label of a mode which a table lacks touches that table's 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from datetime import date
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import HOURS_A_DAY
+from elastic_cp.tensor.arrays import as_numpy, text_array
+from elastic_cp.tensor.days.calendar import HOURS_A_DAY, day_of
 from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.input.columns.derived import column_with, looked_up, spelled
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
+from elastic_cp.tensor.input.lookups import giving
 from elastic_cp.tensor.input.unknown.declared import WHOLE
 from elastic_cp.tensor.input.unknown.mode_match import Matched, day_starts_s, matched, modes_of_time, places
+from elastic_cp.tensor.labelling import left_out
+from elastic_cp.tensor.labelling.forms import ARROW, halves
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, joined
 
 
-def with_outages(sums: Sums, schema: Schema, options: InputOptions, period: tuple[int, int] | None) -> Sums:
-    """`period` is in local seconds, where outages have times. The modes' labels must be texts."""
-    rows = matched(schema, options)
-    if period:
-        rows = rows.chosen((rows.times[0] < period[1]) & (rows.times[1] > period[0]))
+def with_outages(sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date]) -> Sums:
+    """`ends` are the period's first and last date, if those are known. The modes' labels must be texts."""
+    sums = _marked(sums, matched(schema, options), schema, options, ends)
+    return with_passed_over(sums, schema, options, ends)
+
+
+def with_passed_over(sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date]) -> Sums:
+    """Marks what a fit does not: a station's outage in its district, its routes, or else in all labels."""
+    assert options.unknown
+    rows, listed = matched(schema, options, passed_over=True), options.unknown.rows()
+    for column, texts, codes in zip(listed.columns, listed.labels, listed.codes, strict=True):
+        if schema.mode_called(column) or not (codes[rows.numbers] >= 0).any():
+            continue
+        for own in options.where:
+            if own.listed and (labels := _given(own.name, column, text_array(texts), options)) is not None:
+                is_kept = np.append(left_out.among(labels, own.listed) == own.keeps, [True] * 2)
+                rows = rows.chosen(is_kept[codes[rows.numbers]])
+        for number, mode in enumerate(schema.modes):
+            if mode.name in sums.labels and number not in rows.codes:
+                found = _touched(
+                    mode.source, sums.labels[mode.name].to_arrow(), column, text_array(texts), options
+                )
+                rows = _narrowed(rows, number, codes, *found) if found else rows
+    return _marked(sums, rows, schema, options, ends)
+
+
+def _given(name: str, column: str, texts: pa.Array, options: InputOptions) -> pa.Array | None:
+    """What `name` has for these labels of a column, if it is that column or is looked up by it."""
+    if (lookup := giving(name, options.lookup)) and lookup.column.lower() == column.lower():
+        return looked_up(lookup, name, texts, column_with(texts), options)
+    return spelled(texts, column_with(texts), options) if name.lower() == column.lower() else None
+
+
+def _touched(
+    name: str, labels: pa.Array, column: str, texts: pa.Array, options: InputOptions
+) -> tuple[pa.Array, Array] | None:
+    """Of a mode that is made from the column: labels, each with the place among `texts` that touches it."""
+    if (groups := _given(name, column, texts, options)) is not None:
+        return groups, np.where(as_numpy(pc.binary_length(groups)) > 0, np.arange(len(texts)), -1)
+    for at, half in enumerate(name.split("+") if all(ARROW in own for own in labels.to_pylist()) else ()):
+        if (ends := _given(half.strip(), column, texts, options)) is not None:
+            return labels, places(halves(labels.cast(pa.string()))[at], ends)
+    return None
+
+
+def _narrowed(rows: Matched, mode: int, codes: Array, labels: pa.Array, touched_by: Array) -> Matched:
+    """With a row for each label of the mode that a row's code touches."""
+    coded, members = labels.dictionary_encode(), defaultdict[int, list[int]](list)
+    for label, code in zip(coded.indices.to_pylist(), touched_by.tolist(), strict=True):
+        members[code].append(label)
+    each = [members[code] if code >= 0 else [WHOLE] for code in codes[rows.numbers].tolist()]
+    rows = rows.chosen(np.repeat(np.arange(len(each)), list(map(len, each))))
+    own = np.array([label for its in each for label in its], int)
+    return rows._replace(labels=rows.labels | {mode: coded.dictionary}, codes=rows.codes | {mode: own})
+
+
+def _marked(sums: Sums, rows: Matched, schema: Schema, options: InputOptions, ends: Sequence[date]) -> Sums:
+    if ends:
+        first, last = options.since or ends[0], options.until or ends[-1]
+        start, end = (
+            day * DAY_S + day_starts_s(schema, options) for day in (day_of(first), day_of(last) + 1)
+        )
+        rows = rows.chosen((rows.times[0] < end) & (rows.times[1] > start))
+    if not len(rows.weights):
+        return sums
     axes = {schema.modes[mode].name: mode for mode in rows.codes if schema.modes[mode].name in sums.labels}
     # A label or an hour that was dark throughout has no rows, and yet another period may have it.
     wider = {HOUR: Labels(np.arange(HOURS_A_DAY))}
@@ -37,7 +104,7 @@ def with_outages(sums: Sums, schema: Schema, options: InputOptions, period: tupl
         wider[axis] = joined(axis, [sums.labels[axis], Labels.from_arrow(absent)])
         codes[axis] = np.append(places(listed, wider[axis].to_arrow()), WHOLE)[own]
     sums = sums.among(wider)
-    marks = [np.zeros(table.values.shape, bool) for table in sums.tables]
+    marks = [np.zeros(t.values.shape, bool) if t.unknown is None else t.unknown.copy() for t in sums.tables]
     for members, hours in _by_time(rows, sums, schema, options):
         for table, unknown in zip(sums.tables, marks, strict=True):
             times = hours.any(axis=tuple(at for at, axis in enumerate(TIME) if axis not in table.axes))

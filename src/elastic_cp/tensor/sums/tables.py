@@ -95,9 +95,17 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
         return {axis: len(labels) for axis, labels in self.labels.items()}
 
     def table(self, *axes: str) -> Table | None:
-        """From the smallest table that has these axes, if any has."""
+        """From the smallest table that has these axes, if any has. One that `is_whole` comes first."""
         fitting = [table for table in self.tables if set(axes).issubset(table.axes)]
-        return min(fitting, key=lambda table: table.values.size).over(axes) if fitting else None
+        fitting.sort(
+            key=lambda table: (bool(self.withheld.keys() & {*table.axes} - {*axes}), table.values.size)
+        )
+        return fitting[0].over(axes) if fitting else None
+
+    def is_whole(self, *axes: str) -> bool:
+        """Whether some table gives these axes without a sum over one that lacks withheld labels."""
+        others = (set(own.axes).difference(axes) for own in self.tables if set(axes).issubset(own.axes))
+        return any(own.isdisjoint(self.withheld) for own in others)
 
     def over(self, *axes: str) -> Array | None:
         table = self.table(*axes)

@@ -3,6 +3,7 @@
 Rules:
 - A column counts if it is named like a mode. An empty cell there stands for all labels. `N/A` is refused.
 - A row that names a label of another of the input's columns is passed over: no cell tells its share.
+  Comparisons leave out all the cells that it may touch.
 - Any other column holds remarks. But a row must then say enough without it, or a misspelled name would
   darken far more than was meant.
 - Without a mode of hours nothing tells how busy a part of a day is. So a day within which a range begins or
@@ -72,14 +73,15 @@ class Matched(NamedTuple):
         return self._replace(codes=codes, times=times, weights=weights, numbers=numbers)
 
 
-@functools.lru_cache(maxsize=2)
-def matched(schema: Schema, options: InputOptions) -> Matched:
+@functools.lru_cache(maxsize=4)
+def matched(schema: Schema, options: InputOptions, *, passed_over: bool = False) -> Matched:
+    """Or instead the rows that are `passed_over`, as if they named only their labels of modes."""
     assert options.unknown
     rows, labels, codes, notes = options.unknown.rows(), {}, {}, []
     others = {*schema.others, *(mode.source.lower() for mode in (*schema.filters, *schema.key))}
     is_timed = (abs(rows.times) < FOREVER).any(axis=0)
     is_usable, said = (rows.weights < 1), is_timed.astype(int)
-    remarks = {}
+    remarks, is_passed_over = {}, np.zeros(len(is_usable), bool)
     for name, texts, own in zip(rows.columns, rows.labels, rows.codes, strict=True):
         markers = [code for code, text in enumerate(texts) if text.strip() in options.markers]
         own = np.where(np.isin(own, markers), WHOLE, own)
@@ -102,7 +104,7 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
             continue
         elif count := np.count_nonzero(own >= 0):
             notes.append(f"{count:,} of its rows had no effect, since {name} is not a mode")
-            is_usable = is_usable & (own < 0)
+            is_passed_over |= own >= 0
         said += own != NO_COLUMN
     if (unnamed := remarks.pop(UNNAMED, None)) is not None and (unnamed & (said == is_timed)).any():
         raise InputError(
@@ -117,7 +119,8 @@ def matched(schema: Schema, options: InputOptions) -> Matched:
     if remarks:
         notes.append(f"its column{'s' * (len(remarks) > 1)} {', '.join(remarks)} had no effect")
     times, numbers = local_times(rows, options), np.arange(len(rows.weights))
-    found = Matched(labels, codes, times, rows.weights, numbers, notes).chosen(is_usable)
+    found = Matched(labels, codes, times, rows.weights, numbers, notes)
+    found = found.chosen(is_usable & (is_passed_over == passed_over))
     (to_days, to_weeks), start_s = widening(schema, options), day_starts_s(schema, options)
     found = _on_whole_days(found, start_s) if to_days else found
     has_weeks = any(mode.time_part == "week" for mode in schema.modes)

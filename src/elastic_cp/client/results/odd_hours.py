@@ -1,0 +1,80 @@
+"""The hours that no comparison may take for ordinary ones, although the fit does."""
+
+import math
+from collections.abc import Collection, Mapping, Sequence
+from datetime import date
+
+import numpy as np
+import pyarrow as pa
+
+from elastic_cp.client.changes.variation import TELLING
+from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, date_of, day_of, weekday_of
+from elastic_cp.tensor.days.hours import QUARTER_S
+from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, local_seconds
+from elastic_cp.tensor.input.unknown.mode_match import matched
+from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.source import InputOptions, Schema
+from elastic_cp.tensor.sums.outages import with_passed_over
+from elastic_cp.tensor.sums.tables import DAY, HOUR, Sums, Table
+
+
+def clock_changes(dates: Collection[date], options: InputOptions) -> list[tuple[date, int]]:
+    """The hours that the clocks skip or repeat, each with its service date."""
+    if not (dates and options.timezone):
+        return []
+    days = np.array(list(map(day_of, dates)))
+    around = np.unique(days[:, None] + np.arange(-1, 3))
+    quarters = (around[:, None] * DAY_S + np.arange(0, DAY_S, QUARTER_S)).ravel()
+    local = local_seconds(as_arrow(quarters).view(pa.timestamp("s", "UTC")), "date", None, options)
+    hours = np.arange(HOURS_A_DAY)
+    due = (days[:, None] + (hours < options.day_starts_s // HOUR_S)) * HOURS_A_DAY + hours
+    seen = np.sort(local // HOUR_S)
+    is_odd = seen.searchsorted(due, "right") - seen.searchsorted(due) != HOUR_S // QUARTER_S
+    return [(date_of(int(days[row])), hour) for row, hour in np.argwhere(is_odd).tolist()]
+
+
+def night_to_come(by_hour: Array, options: InputOptions) -> range:
+    """The hours after midnight that the last service day lacks, as files of calendar days do.
+
+    `by_hour` has the rows of each whole day.
+    """
+    night = by_hour[:, : options.day_starts_s // HOUR_S]
+    last = int(np.flatnonzero(night[-1]).max(initial=-1))
+    if len(night) < 2 or night[:-1, last + 1 :].sum(axis=1).mean() < TELLING / 2:
+        return range(0)
+    return range(max(last, 0), math.ceil(options.day_starts_s / HOUR_S))
+
+
+def ordinary_cells(
+    days: Sequence[int],
+    axes: Mapping[str, pa.Array],
+    shape: Sequence[int],
+    schema: Schema | None,
+    options: InputOptions,
+) -> Array:
+    """Where these days are folded into (the axes' cells, weekdays, hours): 0 for a cell with an odd hour.
+
+    That is one of a clock change, or one that an outage of a column which is no mode may have touched.
+    """
+    named = [day_of(own) for own in (options.since, options.until) if own]
+    days = range(min([*days, *named]), max([*days, *named]) + 1) if days or len(named) > 1 else ()
+    is_odd = np.zeros((1, DAYS_A_WEEK, HOURS_A_DAY), bool)
+    for odd, hour in clock_changes(list(map(date_of, days)), options) if shape[2] > 1 else ():
+        is_odd[:, odd.weekday(), hour] = True
+    if schema and len(matched(schema, options, passed_over=True).weights):
+        times = {DAY: Labels(np.array(days)), HOUR: Labels(np.arange(HOURS_A_DAY))} if days else {}
+        labels = times | {mode: Labels.from_arrow(own) for mode, own in axes.items()}
+        blank = Sums(labels, (Table(tuple(labels), np.zeros([*map(len, labels.values())], bool)),))
+        marked = with_passed_over(blank, schema, options, list(map(date_of, [*days[:1], *days[-1:]])))
+        for mode in axes:
+            marked = marked.taken(mode, labels[mode].positions_in(marked.labels[mode]))
+        if (marks := marked.tables[0].unknown) is not None:
+            is_odd = is_odd.repeat(shape[0], axis=0)
+            for day, own in zip(
+                days or range(DAYS_A_WEEK), marks if days else [marks] * DAYS_A_WEEK, strict=True
+            ):
+                is_odd[:, weekday_of(day)] |= own.reshape(-1, shape[0]).T
+    folded = tuple(at for at in (1, 2) if shape[at] == 1 or not is_odd.any())
+    return np.asarray(1.0 - is_odd.any(folded, keepdims=True))

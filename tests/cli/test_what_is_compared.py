@@ -1,0 +1,232 @@
+"""Which dates, hours and labels a comparison takes. The random quarters have the plain counts."""
+
+import re
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from elastic_cp import anomalies, changes, expected, fit, track
+from tests.cli.alike_weeks import MODES, STATIONS, Outage, at, period, week
+from tests.cli.running import run
+from tests.cli.test_changes_table import listed
+from tests.client.test_report import what_changed
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+def weeks(count, cards=600):
+    return pd.concat([week(number, cards=cards) for number in range(count)], ignore_index=True)
+
+
+def rows_of(table):
+    return table.to_pandas().set_index("label")
+
+
+def districts(*more):
+    names = [*STATIONS, *more]
+    return {"station": pd.DataFrame({"station": names, "district": [f"D{n % 3}" for n in range(len(names))]})}
+
+
+def with_holiday(taps, day):
+    """Two fares all but vanish, and the other two nearly double."""
+    fares = np.array(["pass"] * 11 + ["student"] * 5 + ["single"] * 3 + ["senior"])
+    taps = taps.assign(fare=fares[taps.card.str[1:].astype(int) % 20])
+    is_then, is_free = (taps.time - at(0)).dt.days == day, taps.fare.isin(["single", "senior"])
+    more = taps[is_then & is_free].sample(frac=0.8, random_state=0)
+    more = more.assign(time=more.time.dt.floor("D") + pd.Timedelta(hours=12), card="H" + more.card)
+    return pd.concat([taps[~is_then | is_free | (taps.index % 12 == 0)], more], ignore_index=True)
+
+
+def closed_but_for(cards, taps_a_day):
+    """Stop 03 in the last of three weeks."""
+    taps = weeks(3)
+    times = [at(14 + n % 7, 6) + pd.Timedelta(minutes=n) for n in range(7 * cards * taps_a_day)]
+    few = pd.DataFrame({"card": [f"S{n // 7 % cards}" for n in range(len(times))], "time": times})
+    return pd.concat(
+        [taps[(taps.station != "Stop 03") | (taps.time < at(14))], few.assign(station="Stop 03", fare="pass")]
+    )
+
+
+@pytest.mark.parametrize(
+    ("cards", "taps_a_day"),
+    [
+        (1, 2),
+        (9, 4),
+        (1, 120),
+        pytest.param(
+            9, 8, marks=pytest.mark.xfail(strict=True, reason="a window's riders are not counted by week")
+        ),
+    ],
+)
+def test_a_window_has_no_figure_of_under_ten_riders_in_its_newest_week(cluster, cards, taps_a_day):
+    result = fit(closed_but_for(cards, taps_a_day), 1, modes=MODES, cluster=cluster)
+    for named in ({}, period(14, 1)):
+        rows = rows_of(changes(result, by="station", **named))
+        assert "Stop 03" not in rows.index and rows.after["(withheld)"] > 7 * cards * taps_a_day * (not named)
+    assert "Stop 03 has" not in what_changed(result)
+
+
+def test_public_shows_a_mode_without_another_fit(cluster):
+    result = fit(
+        weeks(2).rename(columns={"station": "gate"}), 1, modes=["card", "gate", MODES[2]], cluster=cluster
+    )
+    assert len(changes(result, by="gate", public=["gate"])) == len(STATIONS)
+
+
+def test_a_given_lookup_replaces_the_results_own(cluster):
+    result = fit(week(0), 1, modes=["card", "district", MODES[2]], lookup=districts(), cluster=cluster)
+    later, lookup = week(1).replace({"station": {"Stop 00": "Newtown"}}), districts("Newtown")
+    assert not anomalies(result, later, ["district"], lookup=lookup)
+    assert sum(expected(result, ["district"], beside=later, lookup=lookup)["observed"].to_pylist()) == len(
+        later
+    )
+
+
+@pytest.mark.parametrize("spellings", [(["007", "012"], ["7", "12"]), ([False, True], ["False", "True"])])
+def test_labels_that_a_warm_start_matches_are_one_row(cluster, spellings):
+    before, after = (
+        week(n).assign(kind=lambda own, n=n: np.array(spellings[n])[own.index % 2]) for n in (0, 1)
+    )
+    earlier = fit(before, 1, modes=["card", "kind", MODES[2]], public=["kind"], cluster=cluster)
+    rows = rows_of(changes(fit(after, warm_start=earlier, cluster=cluster), by="kind"))
+    assert len(rows) == 2 and (rows.before.sum(), rows.after.sum()) == (len(before), len(after))
+
+
+def test_what_a_copy_withholds_is_neither_a_rise_nor_lost_from_what_is_expected(cluster, tmp_path):
+    before, after = map(week, (0, 1))
+    for own in (before, after):
+        own.loc[:3999, ["card", "fare"]] = [(f"S{n % 9}", "staff") for n in range(4000)]
+    copy = fit(before, 1, modes=MODES, cluster=cluster).strip(tmp_path / "copy")
+    assert not anomalies(copy, after, ["weekday"])
+    table = expected(copy, ["fare"]).to_pandas().set_index("fare").expected
+    assert table["(withheld)"] == pytest.approx(4000, abs=1) and table.sum() == pytest.approx(
+        len(before), abs=1
+    )
+
+
+@pytest.mark.parametrize("question", ["district", "its station", "another station"])
+def test_an_outage_of_a_column_that_is_no_mode_is_no_fall(cluster, question):
+    outage, by = Outage("Stop 00", at(14), at(17)), "district" if question == "district" else "fare"
+    where = {"its station": "station=Stop 00", "another station": "station=Stop 01"}.get(question)
+    options = {"where": where} if where else {"lookup": districts()}
+    taps, modes = outage.taken_from(weeks(3)), ["card", by, MODES[2]]
+    table = changes(fit(taps, 1, modes=modes, unknown=outage.listed, cluster=cluster, **options), by=by)
+    assert not listed(table)
+    if question == "another station":
+        assert rows_of(table).after.sum() == ((taps.station == "Stop 01") & (taps.time >= at(14))).sum()
+    earlier = fit(taps, 1, modes=modes, cluster=cluster, **options, **period(0, 14))
+    assert not anomalies(earlier, taps, [by, "weekday"], unknown=outage.listed, **period(14))
+
+
+def test_a_copys_report_names_a_station_that_was_dark_all_week(cluster, tmp_path):
+    outage = Outage("Stop 03", at(14), at(21))
+    result = fit(outage.taken_from(weeks(3)), 1, modes=MODES, unknown=outage.listed, cluster=cluster)
+    assert "so not compared: Stop 03" in what_changed(result.strip(tmp_path / "copy"))
+
+
+def test_the_night_that_has_not_come_yet_is_left_out_of_both_sides(cluster):
+    taps = weeks(3)
+    taps = pd.concat(
+        [
+            taps,
+            taps[::5].assign(
+                time=lambda own: own.time.dt.floor("D") + (own.time - at(0)) % pd.Timedelta(hours=4)
+            ),
+        ]
+    )
+    result = fit(
+        taps, 1, modes=MODES, day_starts="04:00", cluster=cluster, allow_overlap=True, **period(0, 21)
+    )
+    assert not listed(changes(result, by="hour-of-week")) and "fewer" not in what_changed(result)
+
+
+def test_the_hour_that_the_clocks_skip_is_no_anomaly(cluster):
+    random = np.random.default_rng(0)
+    times = at(14).tz_localize("UTC") + pd.to_timedelta(random.integers(14 * 86400 - 3600, size=120_000), "s")
+    taps = pd.DataFrame({"station": random.choice(STATIONS[:4], len(times)), "time": times})
+    result = fit(taps, 1, modes=MODES[1:3], timezone="Europe/London", cluster=cluster, **period(14))
+    assert not anomalies(result, taps, ["station", "hour-of-week"], **period(21))
+
+
+def test_erased_riders_of_the_earlier_weeks_hide_no_rise_and_are_no_empty_cells(cluster):
+    dataset, last = cluster.dataset("erased-before"), week(2, cards=600)
+    dataset.add(weeks(2), modes=["card", "station", "time", "fare"], no_key=True)
+    dataset.erase({"card": [f"C{number}" for number in range(40)]})
+    dataset.add(last.assign(station=last.station.mask(last.index % 30 == 0, "Newtown")))
+    result = fit(f"dataset:{dataset.name}", 1, modes=MODES, cluster=cluster)
+    assert "Newtown" in listed(changes(result, by="station")) and "empty cell" not in what_changed(result)
+
+
+def test_incomplete_rows_do_not_end_the_history(cluster):
+    taps = weeks(4).assign(fare=lambda own: own.fare.mask(own.index % 100 == 0))
+    result = fit(taps, 1, modes=MODES, drop_incomplete=True, cluster=cluster, **period(0))
+    for number in (1, 2, 3):
+        result = fit(taps, warm_start=result, cluster=cluster, **period(7 * number))
+    assert "(21 whole days)" in run("changes", result.path, "--by", "station").stderr
+
+
+def test_named_periods_are_scaled_without_a_mode_of_time(cluster):
+    dataset = cluster.dataset("no-mode-of-time")
+    dataset.add(weeks(3), modes=["card", "station", "time", "fare"], no_key=True)
+    source = f"dataset:{dataset.name}"
+    result = fit(source, 1, modes=["card", "station", "fare"], cluster=cluster, **period(0, 14))
+    assert not anomalies(result, source, ["station"], cluster=cluster, **period(14))
+
+
+def test_track_compares_whole_windows_and_weighs_all_that_they_observed(cluster):
+    taps, outage = weeks(5), Outage("Stop 00", at(30, 7), at(30, 10))
+    taps = outage.taken_from(taps[(taps.time >= at(7)) | (taps.index % 3 > 0)])
+    first = fit(taps, 3, modes=MODES, cluster=cluster, **period(0, 28))
+    second = fit(taps, warm_start=first, unknown=outage.listed, cluster=cluster, **period(7, 28))
+    before, after = (
+        own.set_index("component")
+        for _, own in track([first, second]).to_pandas().groupby("result", sort=False)
+    )
+    assert after.weight.sum() == pytest.approx((taps.time >= at(7)).sum())
+    assert after.change.to_numpy() == pytest.approx((after.weight / before.weight - 1).to_numpy(), abs=0.015)
+
+
+def test_a_long_period_is_held_against_all_of_one_as_long_in_the_report_and_the_table(cluster):
+    taps = weeks(30, cards=60)
+    taps = taps[(taps.time >= at(21)) | (taps.index % 2 == 0)]
+    earlier = fit(taps, 1, modes=MODES, public=["station"], cluster=cluster, **period(0, 105))
+    result = fit(taps, warm_start=earlier, cluster=cluster, **period(105, 105))
+    sides = (taps.time < at(105)).sum(), (taps.time >= at(105)).sum()
+    assert tuple(
+        rows_of(changes(result, by="station").drop_null()).query("label.notna()")[["before", "after"]].sum()
+    ) == pytest.approx(sides)
+    assert all(f"{own:,}" in what_changed(result) for own in sides)
+
+
+def test_a_windows_newest_week_is_not_called_the_whole_input_nor_a_mean_observed(cluster):
+    text = what_changed(fit(weeks(3), 1, modes=MODES, cluster=cluster))
+    assert not re.search("whole input|Both sides are observed", text)
+
+
+def test_a_holiday_is_listed_once_and_expects_only_what_a_week_had(cluster):
+    taps = with_holiday(weeks(2, cards=1500), 11)
+    found = anomalies(fit(taps, 1, modes=MODES, cluster=cluster, **period(0)), taps, ["fare"], **period(7))
+    before = taps.fare[taps.time < at(7)].value_counts()
+    assert [own.labels["weekday"] for own in found if own.labels["fare"] is None] == [4]
+    assert all(own.expected == before[own.labels["fare"]] for own in found if own.labels["fare"])
+
+
+def test_a_listed_total_is_a_row_where_no_label_is(cluster):
+    result = fit(with_holiday(weeks(6), 39), 1, modes=MODES, cluster=cluster)
+    assert listed(changes(result, by="station")) and listed(changes(result, by="fare"))
+
+
+def test_an_earlier_holiday_hides_no_change_of_fares(cluster):
+    taps = with_holiday(weeks(6, cards=1500), 15)
+    taps.loc[(taps.time >= at(35)) & (taps.fare == "single") & (taps.index % 6 == 0), "fare"] = "pass"
+    result = fit(taps, 1, modes=MODES, cluster=cluster)
+    assert "single" in listed(changes(result, by="fare")) and "left out: Tue 2025-03-18" in what_changed(
+        result
+    )
+
+
+def test_a_station_that_reopens_is_listed(cluster):
+    taps = weeks(8)
+    taps = taps[(taps.station != "Stop 03") | ~taps.time.between(at(21), at(49))]
+    assert "Stop 03" in listed(changes(fit(taps, 1, modes=MODES, cluster=cluster), by="station"))
