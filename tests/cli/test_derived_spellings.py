@@ -149,3 +149,12 @@ def test_an_erasure_reaches_tables_and_pairs(cluster, sources, tmp_path, mode):
     assert elastic_cp.erase(first, {"smartcard": ["R007"]}).had_any
     assert not has_rider(elastic_cp.Result(tmp_path / "first"))
     assert not elastic_cp.erase(tmp_path / "first", {"smartcard": ["R007"]}).had_any
+
+
+def test_a_warm_start_hands_on_no_filter_of_a_pair_with_an_erased_rider(cluster, sources, tmp_path):
+    (dataset := cluster.dataset(tmp_path.name)).add(sources["files"], modes=list(ROWS), no_key=True)
+    options = {"modes": ["smartcard", "time:hour"], "where": "smartcard+stop!=R007 → 14", "cluster": cluster}
+    first = elastic_cp.fit(dataset, 1, **options)
+    dataset.erase({"smartcard": ["R007"]})
+    later = elastic_cp.fit(dataset, cluster=cluster, warm_start=first)
+    assert ["R007" in str(own.summary.options) for own in (first, later)] == [True, False]

@@ -126,7 +126,7 @@ def test_earlier_files_in_a_folder_that_node_has_refused_replace_no_backup(tmp_p
     assert earlier.items() <= archived(backup).items()
 
 
-@pytest.mark.parametrize("part", ["etcd", "nodes/0"])
+@pytest.mark.parametrize("part", ["etcd", "nodes/0", "nodes/1"])
 def test_a_disk_that_was_swapped_for_an_empty_one_replaces_no_backup(tmp_path, part):
     def use_disk(name):
         (
@@ -135,7 +135,7 @@ def test_a_disk_that_was_swapped_for_an_empty_one_replaces_no_backup(tmp_path, p
         disk.release()
 
     data, backup = tmp_path / "data", tmp_path / "backup.tgz"
-    write_all(data, CONTENTS)
+    write_all(data, CONTENTS | {"nodes/1/files/a": b"saved"})
     for _ in range(2):
         use_disk("first")
         follow(0, DATA=data, BACKUP=backup)

@@ -16,8 +16,8 @@ from elastic_cp.protocol.core.tickets import STUBS_A_PAGE, Page, Stub, Ticket
 from elastic_cp.protocol.core.tokens import RESTORED
 from elastic_cp.protocol.jobs.edits import RenewUpload
 from tests.simulation import users
-from tests.simulation.scenarios import finished
-from tests.simulation.stored_datasets import NAME
+from tests.simulation.scenarios import finished, scenario
+from tests.simulation.stored_datasets import NAME, add, erase
 from tests.simulation.test_datasets import play
 from tests.simulation.test_going_back import Backup, consent, outage
 from tests.simulation.test_tiny_jobs import count
@@ -48,6 +48,18 @@ def test_a_late_cancel_or_restart_leaves_a_later_run_alone(verb):
         assert (await finished(world, job, 300)).run == run
 
     play(story)
+
+
+@scenario()
+async def test_a_deletion_that_was_asked_of_only_erasures_leaves_the_next_dataset_alone(world):
+    await add(world)
+    await erase(world)
+    await delete_dataset(control := world.control, NAME, keeps_erasures=True)
+    meant = await control.dataset_life(NAME)
+    await add(world)
+    for keeps_erasures in (False, True):
+        with mock.patch.object(type(control), "meant", meant), pytest.raises(InputError, match="made after"):
+            await delete_dataset(control, NAME, keeps_erasures=keeps_erasures)
 
 
 def test_a_late_drop_leaves_a_later_dataset_of_its_name_alone():

@@ -200,8 +200,8 @@ class Control:
     async def dataset_life(self, name: str, *, may_begin: bool = False) -> str:
         """Tells it from earlier and later datasets of its name, by the version of the last deletion."""
         record = await self.registry.dataset(name)
-        is_there = may_begin or (record and (record.exists or record.erased_in))
-        return str(record.deleted_in if record else 0) if is_there else "none"
+        life = str(record.deleted_in if record else 0)
+        return life if may_begin or (record and record.exists) else f"none since {life}"
 
     async def restarts_of(self, job: str) -> str:
         return str((await self.job(job)).restarts)

@@ -50,7 +50,7 @@ async def delete_dataset(control: Control, name: str, *, keeps_erasures: bool = 
 
     def meant(record: DatasetRecord | None) -> DatasetRecord:
         record = record if record and record.erased_in and not keeps_erasures else _existing(name, record)
-        if str(record.deleted_in) != life:
+        if life != "none since " * (not record.exists) + str(record.deleted_in):
             raise InputError(f"dataset {name} was made after this was asked, so it is not deleted")
         return record
 

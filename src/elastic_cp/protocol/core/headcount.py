@@ -48,7 +48,7 @@ def why_withheld(layout: Layout) -> str | None:
     if is_in_doubt or riders is None:
         return UNCOUNTED if is_in_doubt else None
     # The size of a declared range counts its unused indices too.
-    is_exact = mode is not None and not (riders.declared and (layout.dataset or layout.dropped))
+    is_exact = mode is not None and not riders.declared
     count = layout.problem.shape[mode or 0] if is_exact else layout.riders
     return UNCOUNTED if not count else FEW if count < LEAST_RIDERS else None
 

@@ -47,6 +47,7 @@ DatasetChange: TypeAlias = tuple[str, Callable[[DatasetRecord], DatasetRecord]]
 """With its name."""
 
 FORMAT = 6
+EARLIER_RELEASE = "an earlier release led this cluster last; upgrade and start its machines"
 LEASE_KEY = "seat"
 REMEMBERED_WRITES = 64
 REMEMBERED_TIMINGS = 64
@@ -239,9 +240,8 @@ class Registry:
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._writes: list[_Write] = []
-        self.is_of_this_release = False
+        self.is_of_this_release: bool | None = None
         """Whether the lease was this release's when it was last read."""
-        """Whether the lease has been seen not to be an earlier release's."""
 
     def with_stall_timeout(self, timeout_s: float, stalls: list[Stalled]) -> "Registry":
         """All that share the list end with the first stall that is put there."""
@@ -645,9 +645,7 @@ class Registry:
         if not self.is_of_this_release:
             self._lease(await self._ledger.read(LEASE_KEY))
         if not self.is_of_this_release:
-            raise LedgerUnavailable(
-                "an earlier release led this cluster last; upgrade and start its machines"
-            )
+            raise LedgerUnavailable(EARLIER_RELEASE)
 
     async def entry(self, key: str) -> Entry | None:
         async def attempt() -> Entry | None:
@@ -773,7 +771,11 @@ class Registry:
         """Nothing tells a slow ledger from one without a majority, so its silence shows, but ends nothing."""
         if self._on_stall is None:
             return await self._insist(attempt)
-        return await first(self._insist(attempt), _tell_of_silence(self._on_stall))
+        on_stall = self._on_stall
+        told = _tell_of_silence(
+            lambda why: on_stall(EARLIER_RELEASE if self.is_of_this_release is False else why)
+        )
+        return await first(self._insist(attempt), told)
 
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")

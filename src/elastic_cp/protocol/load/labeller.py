@@ -80,7 +80,8 @@ class Labeller:
             del self._offers[shard]
             stored = await session.save(f"{request.folder}/{shard}", dictionary)
             rows = {mode: len(labels) for mode, labels in dictionary.labels.items()}
-            return m.SavedDictionary(stored, rows, integers, common)
+            used = {mode: int(np.count_nonzero(own)) for mode, own in dictionary.margins.items()}
+            return m.SavedDictionary(stored, rows, integers, common, used)
 
         return dict(zip(request.shards, await every(map(save, request.shards)), strict=True))
 

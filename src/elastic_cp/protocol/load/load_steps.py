@@ -44,6 +44,7 @@ from elastic_cp.tensor.input.columns.date_column import require_one_period
 from elastic_cp.tensor.input.unknown.mode_match import modes_of_time
 from elastic_cp.tensor.labelling import filtered_users, users
 from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.riders import riders_among
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
 from elastic_cp.tensor.repeats.counts import Equals
@@ -114,6 +115,9 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
     dictionaries = await durability.secured(view, with_sums, senders)  # Last, since it judges for the commit.
     terms = list(itertools.chain(*measured.values()))
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
+    counted = len(unsent.seen.riders)
+    if not inputs.dataset and (riders := riders_among(schema, problem.shape.index(max(problem.shape)))):
+        counted = sum(own.used.get(schema.modes.index(riders), 0) for own in saved.values())
     layout = Layout(
         epoch=view.epoch.number,
         schema=_resolve_label_types(schema, saved),
@@ -133,7 +137,7 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         **period._asdict(),
         has_personal_times=not any(block.has_two_times for block in built),
         common_labels=users.of_all_shards(saved[shard].common for shard in sorted(saved)),
-        riders=min(len(unsent.seen.riders), LEAST_RIDERS) or None,
+        riders=min(counted, LEAST_RIDERS) or None,
         layer_sizes=layer_sizes,
         dictionaries=dictionaries,
         content_hashes=tuple(block.content_hash for block in built),

@@ -187,6 +187,8 @@ class SavedDictionary(msgspec.Struct, frozen=True):
     """By mode: whether every label is a plain integer."""
     common: dict[int, bytes] = {}
     """As `common_labels` gives them."""
+    used: dict[int, int] = {}
+    """By mode, the rows that have entries. Those of a declared range may have none."""
 
 
 class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):

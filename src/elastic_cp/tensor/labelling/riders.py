@@ -2,7 +2,8 @@
 
 Rules:
 - Places and times are no riders, and nor is what a lookup or a pair makes of other columns.
-- Of the other columns it is the long one, whatever its name, unless another is called a card or a rider.
+- Of the other columns it is the long one, whatever its name, unless another is called a card or a rider, or
+  its own name says that it numbers trips, of which one rider has many.
 """
 
 from collections.abc import Iterable
@@ -13,6 +14,7 @@ from elastic_cp.tensor.labelling.users import SHOWN_BY_NAME
 from elastic_cp.tensor.source import Mode, Schema
 
 RIDERS = "card rider"
+_EVENTS = "trip journey leg ride tap boarding transaction txn event record row sequence seq"
 
 
 def are_riders(column: str) -> bool:
@@ -29,4 +31,7 @@ def riders_among(schema: Schema, long_mode: int) -> Mode | None:
     """None if it has only places and times."""
     modes: Iterable[Mode] = schema.modes[long_mode], *schema.modes
     modes = [own for own in modes if not (own.time_part or own.derived_from) and may_be_riders(own.source)]
-    return min(modes, key=lambda own: not are_riders(own.source), default=None)
+    modes = [own for own in modes if not is_among(own.source, _EVENTS)] or modes
+    return min(
+        modes, key=lambda own: (not are_riders(own.source), "card" not in own.source.lower()), default=None
+    )

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import text_array
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.unknown.declared import Unknown
@@ -27,8 +28,8 @@ class Pruner:
 
     def are_erased(self, column: str, labels: Labels) -> Array:
         """Also those that only may be the same, since the dataset has no row of them either."""
-        if len(ends := columns_in(column, labels.to_arrow())) > 1:
-            return np.logical_or(*(self._are_listed(name, own.to_pylist()) for name, own in ends))
+        if len(columns_in(column, labels.to_arrow())) > 1:
+            return self._are_listed(column, labels.to_list())
         if not (erased := self._erased.get(column.lower())):
             return np.zeros(len(labels), np.bool_)
         found, doubted = erased.judged(labels.as_text(), Met(), doubts=not self._stored.exact_labels)
@@ -42,6 +43,8 @@ class Pruner:
         return replace(options, where=where, lookup=lookup, unknown=unknown)
 
     def _are_listed(self, name: str, texts: Sequence[str]) -> Array:
+        if len(ends := columns_in(name, text_array(texts))) > 1:
+            return np.logical_or(*(self._are_listed(half, own.to_pylist()) for half, own in ends))
         if name.lower() not in self._erased or not (column := self._columns.mode_called(name)):
             return np.zeros(len(texts), np.bool_)
         return self.are_erased(name, Labels.from_strings(as_stored(texts, column, self._stored)))

@@ -61,7 +61,7 @@ def merged(views: Sequence[tuple[str, Mode | None]]) -> Mode | None:
         if own.time_part != first.time_part or own.date_order not in (None, first.date_order):
             fact = "type" if own.time_part != first.time_part else "order of day and month"
             is_stored = first_path.startswith("dataset ")
-            advice = "; write it as in the first files, or begin a new dataset" * is_stored
+            advice = "; unless its writer has changed, begin a new dataset" * is_stored
             raise InputError(
                 f"--order {own.name}: {first_path} and {path} disagree on that column's {fact}{advice}"
             )
