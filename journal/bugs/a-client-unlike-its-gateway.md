@@ -14,6 +14,6 @@ Cases: gateway-15, public-3, public-10
 
 **What was rejected.** Sending the client's rules would spare the refusal. But every node would then parse a binary file of an analyst's making, with a parser that was not written for strangers' input. Refusing whenever the releases differ would stop every analyst several times a year, for zones that have not changed.
 
-**Cost.** One listing for an operator's folder, after the upload. About 20 kB for a call with files, if the releases differ. A zone is also refused if only its distant past differs. Where the gateway reads an analyst's files itself, for `anomalies` and `expected`, only the result's zone is checked.
+**Cost.** One listing for an operator's folder, after the upload. About 20 kB for a call with files, if the releases differ. A zone is also refused if only its distant past differs. The first fix missed the questions whose files the gateway reads itself, when a cell names a zone.
 
 **Test.** `tests/gateway/test_other_machines.py`.

@@ -99,3 +99,22 @@ def test_a_date_may_be_that_of_pandas_or_numpy(site, day):
     assert theirs.dropped == ours.dropped > 0
     job = site.of("analyst").submit("dataset:taps", 1, modes=TAP_MODES, since=day)
     assert str(job.wait().since) == "2025-03-10"
+
+
+def test_a_question_that_the_gateway_reads_itself_is_refused_for_such_a_zone(site, tmp_path, monkeypatch):
+    def written(number, zone):
+        rows = week(number).select(["card", "station"])
+        times = [f"{own:%Y-%m-%d %H:%M:%S} {zone}" for own in week(number)["tapped_at"].to_pylist()]
+        pq.write_table(rows.append_column("time", pa.array(times)), path := tmp_path / f"{number}.parquet")
+        return path
+
+    cluster, modes = site.of("private-analyst"), [*MODES, "time:hour"]
+    data = written(0, "Europe/London")
+    reading = {"timezone": "Europe/London", "time_format": "%Y-%m-%d %H:%M:%S %Z"}
+    result = elastic_cp.fit(data, 1, tmp_path / "out", cluster=cluster, modes=modes, **reading)
+    real = zones._installed
+    monkeypatch.setattr(tzdata, "__version__", "2099.1")
+    monkeypatch.setattr(zones, "_installed", lambda name: real(name.replace("Edmonton", "Phoenix")))
+    elastic_cp.anomalies(result, written(1, "Europe/London"), ["station"], cluster=cluster)
+    with pytest.raises(InputError, match="other rules"):
+        elastic_cp.anomalies(result, written(1, "America/Edmonton"), ["station"], cluster=cluster)

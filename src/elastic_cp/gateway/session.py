@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
@@ -117,7 +118,8 @@ class Session:
         if not self._token.sees_labels:
             self._check_privacy(arguments)
         if rule.reads_uploads_here and (result := arguments.get("result")):
-            self._cluster.rules_for(result.summary.options.get("timezone"))
+            reading = result.summary.options  # The gateway reads the files by these.
+            reading["zone_rules"] = msgspec.to_builtins(self._cluster.rules_for(reading.get("timezone")))
         is_sent = any(each.is_sent for each in unpacking.inputs)
         if any(each.is_table for each in unpacking.inputs):
             self._cluster.note_table()
