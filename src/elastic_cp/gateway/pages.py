@@ -192,7 +192,8 @@ class Pages:
 
         job = request.match_info["job"]
         found = await self._run(token, "job.export", Call(job), compare)
-        return _plain(request, f"What changed in job {job}", token, most_rows=_MOST_ROWS, **found)
+        title = f"What changed in job {job}"
+        return await self._calls.aside(lambda: _plain(request, title, token, most_rows=_MOST_ROWS, **found))
 
     async def _fit_form(
         self,
