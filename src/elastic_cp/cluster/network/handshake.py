@@ -10,7 +10,7 @@ Inside TLS this adds a check of the wire format, and tells the caller that its c
 import hmac
 import os
 
-GREETING = b"elastic-cp wire 7\n"
+GREETING = b"elastic-cp wire 8\n"
 _NONCE_BYTES = 16
 _PROOF_BYTES = 32
 

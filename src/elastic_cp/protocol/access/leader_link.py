@@ -49,11 +49,6 @@ TRIPS_TO_THE_LEADER = 9
 """Three to peek at the lease, four to connect and ask, and two to spare."""
 
 
-def _unless_earlier(registry: Registry, just_read: tuple[Lease | None, int]) -> tuple[Lease | None, int]:
-    """An earlier release's leader is passed over, since it would ignore what it does not know."""
-    return just_read if registry.is_of_this_release else (None, just_read[1])
-
-
 class LeaderLink:
     def __init__(self, network: Network, registry: Registry, ask_kernel: AskKernel) -> None:
         self.lease: Lease | None = None
@@ -118,7 +113,7 @@ class LeaderLink:
         """One quiet attempt, beside whatever the caller does before its first request."""
         with contextlib.suppress(ElasticError):
             async with self._peeking:
-                self._note_lease(*_unless_earlier(self._registry, await self._registry.peek_lease()))
+                self._note_lease(*await self._registry.peek_lease())
             if self.lease:
                 await ask(self._network, self.lease.leader.address, Greet(), LATE_S)
 
@@ -236,14 +231,14 @@ class LeaderLink:
                     return self.lease, self._revision
                 with contextlib.suppress(LedgerUnavailable):
                     if (found := await registry.peek_lease())[0]:
-                        self._note_lease(*(found := _unless_earlier(registry, found)))
+                        self._note_lease(*found)
                         return found
-            return _unless_earlier(registry, await registry.lease())
+            return await registry.lease()
 
         async def read_later() -> tuple[Lease | None, int]:
             """A peek waits for one member, which may be paused."""
             await distance.sleep(PEEK_S, 4)
-            return _unless_earlier(registry, await registry.lease())
+            return await registry.lease()
 
         self._note_lease(*await first(peek(), read_later()))
 

@@ -240,7 +240,7 @@ class Registry:
         self._patience_s = patience_s
         self._slowest_s = self._slowest_until = 0.0
         self._writes: list[_Write] = []
-        self.is_of_this_release: bool | None = None
+        self._is_of_this_release: bool | None = None
         """Whether the lease was this release's when it was last read."""
 
     def with_stall_timeout(self, timeout_s: float, stalls: list[Stalled]) -> "Registry":
@@ -638,13 +638,13 @@ class Registry:
             return None
 
     def _lease(self, entry: Entry | None) -> tuple[Lease | None, int]:
-        self.is_of_this_release = entry is None or entry.value[0] == FORMAT
+        self._is_of_this_release = entry is None or entry.value[0] == FORMAT
         return (decode(entry, Lease), entry.revision) if entry else (None, 0)
 
     async def _require_this_release(self) -> None:
-        if not self.is_of_this_release:
+        if not self._is_of_this_release:
             self._lease(await self._ledger.read(LEASE_KEY))
-        if not self.is_of_this_release:
+        if not self._is_of_this_release:
             raise LedgerUnavailable(EARLIER_RELEASE)
 
     async def entry(self, key: str) -> Entry | None:
@@ -773,7 +773,7 @@ class Registry:
             return await self._insist(attempt)
         on_stall = self._on_stall
         told = _tell_of_silence(
-            lambda why: on_stall(EARLIER_RELEASE if self.is_of_this_release is False else why)
+            lambda why: on_stall(EARLIER_RELEASE if self._is_of_this_release is False else why)
         )
         return await first(self._insist(attempt), told)
 
