@@ -18,8 +18,8 @@ Cases: analyst-5, -8, -12, -13, -19, -20, public-9, the pages' fault 1
 
 **Why the fit is unchanged.** Darkening a district's cells in the fit would have mended every command at once. But it would drop the real rows of the district's other stations, and change the total.
 
-**Cost.** A fit without stations, lookups or pairs now loses the hours of every outage for all its labels. With many outages it may say "cannot tell". Results that were exported before have no such marks.
+**Cost.** A fit without stations, lookups or pairs now loses the hours of every outage for all its labels. With many outages it may say "cannot tell". At first a station that is closed for good did that too, so an outage through all compared weeks marks nothing. Results that were exported before have no such marks.
 
-**Open.** If a station was dark for a whole warm-started week, its routes have no labels in that week's sums, so nothing marks them and they read as vanished.
+**Open.** If a station was dark throughout a cold fit by route, nothing knows its routes, so they read as new after the next warm start.
 
 **Test.** `tests/cli/test_what_is_compared.py` and `tests/cli/test_random_quarters.py`.

@@ -119,6 +119,16 @@ def test_an_outage_of_a_column_that_is_no_mode_is_no_fall(cluster, question):
     assert not anomalies(earlier, taps, [by, "weekday"], unknown=outage.listed, **period(14))
 
 
+def test_a_closure_through_all_compared_weeks_leaves_the_fares_comparable(cluster):
+    outage = Outage("Stop 00", at(-100), at(100))
+    taps = outage.taken_from(weeks(3))
+    result = fit(
+        taps, 1, modes=["card", "fare", MODES[2]], unknown=outage.listed, cluster=cluster, **period(0, 14)
+    )
+    assert rows_of(changes(result, by="fare")).after.sum() == taps.time.between(at(7), at(14), "left").sum()
+    assert not anomalies(result, taps, ["fare"], **period(14))
+
+
 def test_a_copys_report_names_a_station_that_was_dark_all_week(cluster, tmp_path):
     outage = Outage("Stop 03", at(14), at(21))
     result = fit(outage.taken_from(weeks(3)), 1, modes=MODES, unknown=outage.listed, cluster=cluster)
@@ -141,12 +151,26 @@ def test_the_night_that_has_not_come_yet_is_left_out_of_both_sides(cluster):
     assert not listed(changes(result, by="hour-of-week")) and "fewer" not in what_changed(result)
 
 
-def test_the_hour_that_the_clocks_skip_is_no_anomaly(cluster):
+@pytest.mark.parametrize("first", [14, 224])
+def test_the_hour_that_the_clocks_skip_or_repeat_is_no_anomaly(cluster, first):
     random = np.random.default_rng(0)
-    times = at(14).tz_localize("UTC") + pd.to_timedelta(random.integers(14 * 86400 - 3600, size=120_000), "s")
+    seconds = random.integers(16 * 86400, size=200_000)
+    times = at(first - 1).tz_localize("UTC") + pd.to_timedelta(seconds, "s")
     taps = pd.DataFrame({"station": random.choice(STATIONS[:4], len(times)), "time": times})
-    result = fit(taps, 1, modes=MODES[1:3], timezone="Europe/London", cluster=cluster, **period(14))
-    assert not anomalies(result, taps, ["station", "hour-of-week"], **period(21))
+    result = fit(taps, 1, modes=MODES[1:3], timezone="Europe/London", cluster=cluster, **period(first))
+    for by in (["hour-of-week"], ["station", "hour-of-week"]):
+        assert not anomalies(result, taps, by, **period(first + 7))
+
+
+@pytest.mark.parametrize(
+    "dark_week",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no fit knows those routes yet"))],
+)
+def test_the_routes_of_a_station_that_was_dark_all_week_are_not_listed(cluster, dark_week):
+    outage, route = Outage("Stop 03", at(7 * dark_week), at(7 * dark_week + 7)), "station+fare"
+    taps, options = outage.taken_from(weeks(2)), {"unknown": outage.listed, "cluster": cluster}
+    earlier = fit(taps, 1, modes=["card", route, MODES[2]], public=[route], **options, **period(0))
+    assert not listed(changes(fit(taps, warm_start=earlier, **options, **period(7)), by=route))
 
 
 def test_erased_riders_of_the_earlier_weeks_hide_no_rise_and_are_no_empty_cells(cluster):
@@ -230,3 +254,27 @@ def test_a_station_that_reopens_is_listed(cluster):
     taps = weeks(8)
     taps = taps[(taps.station != "Stop 03") | ~taps.time.between(at(21), at(49))]
     assert "Stop 03" in listed(changes(fit(taps, 1, modes=MODES, cluster=cluster), by="station"))
+
+
+def with_a_busy_card(taps):
+    return pd.concat([taps, taps[-3000:].assign(card="X", station="Stop 04")])
+
+
+@pytest.mark.xfail(strict=True, reason="a fit without a mode of cards does not count the busiest")
+def test_one_busy_card_is_not_listed_without_a_mode_of_cards(cluster):
+    result = fit(with_a_busy_card(weeks(2)), 1, modes=MODES[1:], public=["station"], cluster=cluster)
+    assert not listed(changes(result, by="station"))
+
+
+@pytest.mark.xfail(strict=True, reason="the later input's busiest card is not counted")
+def test_one_busy_card_is_no_anomaly(cluster):
+    assert not anomalies(
+        fit(week(0), 1, modes=MODES, cluster=cluster), with_a_busy_card(week(1)), ["station"]
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="taps are divided among components without their riders")
+def test_a_renamed_station_is_no_new_pattern(cluster):
+    later = week(1).replace({"station": {"Stop 00": "Quay"}})
+    earlier = fit(week(0), 3, modes=MODES, cluster=cluster)
+    assert not fit(later, warm_start=earlier, cluster=cluster).summary.unexplained

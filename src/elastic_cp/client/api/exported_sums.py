@@ -49,7 +49,7 @@ async def fetched_sums(
         magnitude = max(layout.problem.totals.absolute, *map(abs, expected.values()))
         by_table, has_values = await asyncio.to_thread(checksums.of_sums, own), bool(layout.schema.value)
         checksums.require_agreement("the result's sums", by_table, expected, magnitude, has_values=has_values)
-    found = {OWN: await asyncio.to_thread(kept_sums.as_exported, own, summary)}
+    earlier = None
     if (
         warm
         and origin
@@ -58,8 +58,8 @@ async def fetched_sums(
     ):
         earlier = stored_format.unpack(await packed(warm.rows, 1), Sums)
         earlier = earlier.lacking(partial(_are_left_out, record.spec.options))
-        found[EARLIER] = kept_sums.respelled(earlier, found[OWN])
-    return found
+    own = await asyncio.to_thread(kept_sums.as_exported, own, summary, earlier)
+    return {OWN: own, EARLIER: kept_sums.respelled(earlier, own)} if earlier else {OWN: own}
 
 
 def _with_part(whole: Sums, packed: Array, blocks: int) -> Sums:

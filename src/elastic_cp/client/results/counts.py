@@ -281,7 +281,9 @@ def _period(sums: Sums, rows: Incomplete | None, summary: Summary) -> Period:
         rows or Incomplete(),
     )
     if rows.uncounted_days and (not dates or rows.uncounted_days == (0,)):
-        raise CannotTell("an earlier release dropped incomplete rows of these days without counting them")
+        raise CannotTell(
+            "incomplete rows of these days were lost, or an earlier release dropped them uncounted"
+        )
     if not dates:
         return Period(undated=(rows.undated + sum(rows.by_day.values())) * mean_value)
     by_date = {date_of(day): count * mean_value for day, count in rows.by_day.items()}

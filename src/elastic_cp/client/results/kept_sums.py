@@ -38,7 +38,7 @@ FEW_ROWS = 0.001
 """Of a period's. If more were erased or undated, the weeks before it are handed on no further."""
 
 
-def as_exported(sums: Sums, summary: Summary) -> Sums:
+def as_exported(sums: Sums, summary: Summary, earlier: Sums | None = None) -> Sums:
     """From the nodes' sums. `summary` still has its list of outages."""
     sums = sums.without(summary.rider_modes)
     if HOUR in sums.labels and not sums.labels[HOUR].values.any():  # The input has only dates.
@@ -50,7 +50,7 @@ def as_exported(sums: Sums, summary: Summary) -> Sums:
         sums = sums.among({DAY: joined(DAY, [sums.labels[DAY], _days(summary.dates)])})
     options = msgspec.convert(summary.options, InputOptions)
     if summary.unknown_in and options.unknown and options.unknown.packed:
-        sums = with_outages(sums, summary.unknown_in, options, summary.ends)
+        sums = with_outages(sums, summary.unknown_in, options, summary.ends, earlier)
     return sums
 
 

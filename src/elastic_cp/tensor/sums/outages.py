@@ -14,12 +14,12 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy, text_array
-from elastic_cp.tensor.days.calendar import HOURS_A_DAY, day_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, day_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.derived import column_with, looked_up, spelled
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, time_labels
 from elastic_cp.tensor.input.lookups import giving
-from elastic_cp.tensor.input.unknown.declared import WHOLE
+from elastic_cp.tensor.input.unknown.declared import FOREVER, WHOLE
 from elastic_cp.tensor.input.unknown.mode_match import Matched, day_starts_s, matched, modes_of_time, places
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.labelling.forms import ARROW, halves
@@ -27,17 +27,43 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, joined
 
+LASTING_WEEKS = 12
+"""Before a period whose earlier weeks are not known."""
+_WEEK_S = DAYS_A_WEEK * DAY_S
 
-def with_outages(sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date]) -> Sums:
-    """`ends` are the period's first and last date, if those are known. The modes' labels must be texts."""
+
+def with_outages(
+    sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date], earlier: Sums | None = None
+) -> Sums:
+    """`ends` are the period's first and last date, if those are known. The modes' labels must be texts.
+
+    A route that was dark throughout is known only from the `earlier` sums.
+    """
     sums = _marked(sums, matched(schema, options), schema, options, ends)
-    return with_passed_over(sums, schema, options, ends)
+    return with_passed_over(sums, schema, options, ends, earlier, is_a_window=True)
 
 
-def with_passed_over(sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date]) -> Sums:
-    """Marks what a fit does not: a station's outage in its district, its routes, or else in all labels."""
+def with_passed_over(
+    sums: Sums,
+    schema: Schema,
+    options: InputOptions,
+    ends: Sequence[date],
+    earlier: Sums | None = None,
+    *,
+    is_a_window: bool = False,
+) -> Sums:
+    """Marks what a fit does not: a station's outage in its district, its routes, or else in all labels.
+
+    One that lasts through all weeks that may be compared takes as much from each, and marks nothing.
+    """
     assert options.unknown
     rows, listed = matched(schema, options, passed_over=True), options.unknown.rows()
+    start, end = _seconds_of(ends, schema, options)
+    if earlier and len(earlier.labels.get(DAY, ())):
+        start = min(start, int(earlier.labels[DAY].values[0]) * DAY_S + day_starts_s(schema, options))
+    elif ends and not (is_a_window and end - start >= 2 * _WEEK_S):
+        start -= LASTING_WEEKS * _WEEK_S
+    rows = rows.chosen((rows.times[0] > start) | (rows.times[1] < end))
     for column, texts, codes in zip(listed.columns, listed.labels, listed.codes, strict=True):
         if schema.mode_called(column) or not (codes[rows.numbers] >= 0).any():
             continue
@@ -47,9 +73,9 @@ def with_passed_over(sums: Sums, schema: Schema, options: InputOptions, ends: Se
                 rows = rows.chosen(is_kept[codes[rows.numbers]])
         for number, mode in enumerate(schema.modes):
             if mode.name in sums.labels and number not in rows.codes:
-                found = _touched(
-                    mode.source, sums.labels[mode.name].to_arrow(), column, text_array(texts), options
-                )
+                known = [own.labels[mode.name] for own in (sums, earlier) if own and mode.name in own.labels]
+                labels = joined(mode.name, known).to_arrow()
+                found = _touched(mode.source, labels, column, text_array(texts), options)
                 rows = _narrowed(rows, number, codes, *found) if found else rows
     return _marked(sums, rows, schema, options, ends)
 
@@ -84,13 +110,16 @@ def _narrowed(rows: Matched, mode: int, codes: Array, labels: pa.Array, touched_
     return rows._replace(labels=rows.labels | {mode: coded.dictionary}, codes=rows.codes | {mode: own})
 
 
+def _seconds_of(ends: Sequence[date], schema: Schema, options: InputOptions) -> tuple[int, int]:
+    if not ends:
+        return -FOREVER, FOREVER
+    first, last = day_of(options.since or ends[0]), day_of(options.until or ends[-1])
+    return first * DAY_S + day_starts_s(schema, options), (last + 1) * DAY_S + day_starts_s(schema, options)
+
+
 def _marked(sums: Sums, rows: Matched, schema: Schema, options: InputOptions, ends: Sequence[date]) -> Sums:
-    if ends:
-        first, last = options.since or ends[0], options.until or ends[-1]
-        start, end = (
-            day * DAY_S + day_starts_s(schema, options) for day in (day_of(first), day_of(last) + 1)
-        )
-        rows = rows.chosen((rows.times[0] < end) & (rows.times[1] > start))
+    start, end = _seconds_of(ends, schema, options)
+    rows = rows.chosen((rows.times[0] < end) & (rows.times[1] > start))
     if not len(rows.weights):
         return sums
     axes = {schema.modes[mode].name: mode for mode in rows.codes if schema.modes[mode].name in sums.labels}
