@@ -35,3 +35,10 @@ def test_one_disturbed_day_lists_nothing_and_hides_nothing(event):
 @pytest.mark.xfail(strict=True, reason="one earlier week cannot show what all stations share")
 def test_intervals_hold_with_one_earlier_week_where_fares_vary():
     assert np.mean(changes.generated(changes.FEEDS["fares vary 3% a week"], 1, seed=7, trials=40).held) >= 0.9
+
+
+@pytest.mark.xfail(strict=True, reason="a change of 15% is too near what such fares ordinarily do")
+def test_planted_changes_are_found_where_fares_vary():
+    assert (
+        np.mean(changes.generated(changes.FEEDS["fares vary 3% a week"], 7, seed=7, trials=20).found) >= 0.95
+    )
