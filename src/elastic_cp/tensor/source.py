@@ -221,6 +221,11 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
         return self.reader_edition < 7
 
     @property
+    def knows_manifests(self) -> bool:
+        """The input of an older result may have a `_manifest.json` of another program."""
+        return self.reader_edition >= 6
+
+    @property
     def date_order_is_stated(self) -> bool:
         """Only then does it hold for dates with points."""
         return self.date_order is not None and not self.found_date_order

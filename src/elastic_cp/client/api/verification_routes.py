@@ -83,7 +83,9 @@ def _verify(
             if cluster and are_files and not _are_all_here(folder, paths):
                 found = _on_nodes(folder, paths, cluster, tell)
             else:
-                check_here(paths, files := local_files(paths), msgspec.convert(summary.options, InputOptions))
+                files, options = local_files(paths), msgspec.convert(summary.options, InputOptions)
+                if options.knows_manifests:
+                    check_here(paths, files, options)
                 found = recompute(folder, files, memory_bytes, tell)
         except (InputError, UnknownLabel) as error:
             error.args = (f"{error}{reader_note(summary)}",)

@@ -106,7 +106,8 @@ async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_loc
         row_counts.require_stored(query.window.record)
         schema = query.window.inputs.schema
     else:
-        await query.check_manifests()
+        if summary.reading().knows_manifests:
+            await query.check_manifests()
         by_file = {source.file: source for source in query.sources}
         query.sources = [by_file[file] for file in in_the_jobs_order(summary, list(by_file))]
         schema = await asyncio.to_thread(as_fitted, await query.schema(result.modes, is_refit=True), result)
