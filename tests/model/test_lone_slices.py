@@ -29,16 +29,25 @@ def fitted(counts, rank):
     factors[0], factors[longest] = factors[longest], factors[0]
     rows = factors[0] * norm(factors[1], axis=0) * norm(factors[2], axis=0)
     others = [each / norm(each, axis=0) for each in factors[1:]]
-    alone = lone_slices.LoneSlices(settings, *entries(counts), [rows, *others], longest)
-    return rows, others, lambda some: alone.rows(len(some), *entries(some))
+    return rows, others, transform_by(settings, counts, [rows, *others], longest)
+
+
+def transform_by(settings, counts, factors, slice_mode):
+    alone = lone_slices.LoneSlices(settings, *entries(counts), factors, slice_mode)
+    return lambda some: alone.rows(len(some), *entries(some))
 
 
 def test_under_half_of_a_sparse_slices_cells_stand_for_all(monkeypatch):
+    """This fit is cut off before it rests, so a single row of it may be far from its optimum."""
+    rows, others, on_all_cells = fitted(trips := trips_of(120, 120, 80, 0.0025), 3)
+    exact = on_all_cells(trips)
     monkeypatch.setattr(lone_slices, "MOST_NUMBERS", 3 * 4000)
-    rows, others, transform = fitted(trips := trips_of(120, 120, 80, 0.0025), 3)
+    transform = transform_by(Settings(rank=3, loss="poisson-log"), trips, [rows, *others], 0)
     together = transform(trips)
     np.testing.assert_allclose(transform(trips[:1]), together[:1], rtol=1e-4)
-    assert norm(together - rows) < 0.02 * norm(rows)
+    assert norm(together - exact) < 0.015 * norm(exact)
+    but_the_worst = np.argsort(norm(together - rows, axis=1))[:-1]
+    assert norm((together - rows)[but_the_worst]) < 0.02 * norm(rows[but_the_worst])
     assert np.exp(full([transform(0 * trips[:1]), *others])).sum() < 1
 
 
