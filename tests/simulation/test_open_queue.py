@@ -1,0 +1,88 @@
+"""Open bugs of a long or full queue. See journal/bugs/a-long-queue-under-faults.md."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from elastic_cp.errors import Busy
+from elastic_cp.protocol.epochs.allocation import Allocation
+from elastic_cp.protocol.jobs import job_service
+from tests.simulation import users
+from tests.simulation.test_full_disks import small_jobs
+from tests.simulation.world import World
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a-long-queue-under-faults")
+
+BOUND = 3
+
+
+def test_a_job_costs_a_new_leader_no_more_in_a_longer_queue(plant):
+    looks = []
+
+    @plant(Allocation, "take")
+    def counted(take, allocation, claim):
+        looks.append(sum(not each.is_asleep for each in allocation._line.values()))
+        return take(allocation, claim)
+
+    def looks_a_job(jobs):
+        async def story(world):
+            await users.assembled(world)
+            for at in range(jobs):
+                await users.submit(world, exchanges=200, submitter=f"u{at}")
+            await asyncio.sleep(5)
+            looks.clear()
+            world.leader.kill()
+            await asyncio.sleep(10)
+            return sum(looks) / jobs
+
+        return small_jobs(4).run(story)
+
+    assert looks_a_job(120) < 1.25 * looks_a_job(40)
+
+
+def with_a_full_queue(story):
+    async def whole(world):
+        await users.assembled(world)
+        for _ in range(BOUND):
+            await users.submit(world, exchanges=400)
+        await story(world)
+
+    world = World(0)
+    world.limits.append((job_service, "MOST_UNENDED_JOBS", BOUND))
+    world.run(whole)
+
+
+def test_a_job_that_is_refused_as_busy_never_appears():
+    """The way to the leader mends while the client's own commit is still on its way to the ledger."""
+
+    async def story(world):
+        mends, known, is_refused = [world.wires.cut([world.client], world.places)], set(world.records), False
+
+        def delay_the_commit(key, _value):
+            if key.startswith("jobs/") and key.removeprefix("jobs/") not in known:
+                while mends:
+                    mends.pop()()
+                return 10.0
+            return None
+
+        world.ledger.landings.append(delay_the_commit)
+        try:
+            await users.submit(world)
+        except Busy:
+            is_refused = True
+        await asyncio.sleep(20)
+        assert not is_refused or all(world.records[job].deleted for job in world.records.keys() - known)
+
+    with_a_full_queue(story)
+
+
+def test_the_bound_holds_for_a_client_that_is_cut_off_from_the_leader():
+    async def story(world):
+        world.scheduler.after(10, world.wires.cut([world.client], world.places))
+        for _ in range(5):
+            with contextlib.suppress(Busy):
+                await users.submit(world)
+        assert sum(not record.ended for record in world.records.values()) <= BOUND
+
+    with_a_full_queue(story)
