@@ -7,7 +7,9 @@ import math
 import numpy as np
 import pytest
 
+from elastic_cp.model import checks
 from elastic_cp.model.control import controller, cuts
+from elastic_cp.model.control.periods import Periods
 from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from elastic_cp.model.training import poisson
@@ -95,3 +97,40 @@ def test_a_cut_that_lags_too_much_is_followed_by_a_whole_pass_even_at_rest():
     while not job.cut:
         job.step()
     assert job.verdict is Verdict.CONTINUE and not (job.controller.plan.refit or job.controller.plan.brief)
+
+
+def counts_astray(job):
+    """The largest part of a shared label's total by which the center's counts miss it."""
+    mass = np.array(job.controller.plan.mass)
+    pairs = zip(job.factors()[1:], job.tensor.margins[1:], strict=True)
+    return max(np.abs(rows @ mass / observed - 1).max() for rows, observed in pairs)
+
+
+def stopped_after(steps, settings):
+    """Its last step has periods that end within a pass."""
+    job = HurriedJob(tensor(), settings, start(tensor()), 1e-3, 1e-5, {3: 2.0, 17: 1.6}, searchers=0)
+    for _ in range(steps - 1):
+        job.step()
+    job.controller.stop()
+    return job.run()
+
+
+@pytest.mark.parametrize(("steps", "period"), [(3, None), (4, None), (1, 1), (4, 3)])
+def test_the_final_center_has_whole_counts_though_the_last_period_saw_only_some_slices(steps, period):
+    job = stopped_after(steps, Settings(rank=RANK, period=period, batch=period and 2000))
+    assert job.cut and job.controller.plan.unsure == 0 and counts_astray(job) < 1e-5
+
+
+def test_the_check_of_labels_allows_nothing_for_a_cut(monkeypatch):
+    monkeypatch.setattr(poisson.Held, "can_close", True)
+    with pytest.raises(checks.FailedCheck, match="on other labels"):
+        stopped_after(4, Settings(rank=RANK, period=1, batch=200))
+
+
+def test_a_period_of_two_passes_is_never_cut(monkeypatch):
+    """Its first slices would stand for the whole block."""
+    monkeypatch.setattr(Periods, "repeats_passes", lambda *_: True)
+    job = HurriedJob(tensor(), Settings(rank=RANK), start(tensor()), 1e-3, 1e-5, {3: 2.0}, searchers=0)
+    for _ in range(4):
+        job.step()
+    assert job.controller.plan.passes == 2 and not job.controller.plan.brief

@@ -29,7 +29,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """With `barrier`: propose the block's whole part of the center, and not the change in that part."""
     closes: bool = False
     """With `anew`: propose the block's counts as they stand, so that the final shared rows are their sum. A
-    worker that has not yet counted its block makes a whole pass first."""
+    worker that has not yet counted its block, or whose latest pass ended early, completes a pass first."""
     refit: bool = False
     """Fit every row of the slice mode, and leave the other modes alone. The passes do not apply."""
     final: bool = False

@@ -577,7 +577,8 @@ class Controller:
         if self._is_em:
             checks.require_no_deficit(after, problem.totals.total, "a component's count")
         self._running.mass = np.maximum(after, LEAST_MASS * problem.totals.total)
-        self._memory.mass = tuple(self._running.mass.tolist()) if plan.anew else ()
+        is_built = plan.anew and (plan.closes or not tally.unsure or self._settings.method != "elastic")
+        self._memory.mass = tuple(self._running.mass.tolist()) if is_built else ()
         self._memory.unsure = tally.unsure
         return Rule(anew=plan.anew, mass=np.array([before, self._running.mass]))
 
@@ -609,7 +610,7 @@ class Controller:
         return replace(
             self._common_plan(),
             barrier=waits,
-            brief=self._may_be_brief(waits, is_whole=memory.share == 1 and not (anchor or estimated)),
+            brief=self._may_be_brief(waits, is_whole=memory.share == 1 and not (anchor or estimated or mass)),
             prompt=not self._quorum.behind,
             anew=waits,
             passes=2.0 if mass else self._passes(),

@@ -107,6 +107,14 @@ class Start(NamedTuple):
         return [self.own_sums * self.exposure / (column + TINY) for column in self.sums]
 
 
+class CutPass(NamedTuple):
+    """What a pass had counted when it was cut short."""
+
+    counts: list[Array]
+    entries: int
+    next_slice: int
+
+
 class Held(NamedTuple):
     """The block's part of the center."""
 
@@ -115,6 +123,14 @@ class Held(NamedTuple):
     unsure: float = 1.0
     """As in a `Report`, but as a part of them."""
     is_inherited: bool = False
+    is_partial: bool = False
+    """Whether a period that ended within a pass has a part in them."""
+    cut: CutPass | None = None
+    """The latest period, if it was one. A closing step completes it."""
+
+    @property
+    def can_close(self) -> bool:
+        return bool(self.counts) and not (self.is_inherited or self.is_partial)
 
 
 class PoissonReplica:
@@ -181,9 +197,9 @@ class PoissonReplica:
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         mode, starts, settings = self._block.slice_mode, self._block.starts, self._settings
-        if plan.closes and self.counts and not self.held.is_inherited:
+        if plan.closes and self.held.can_close:
             whole = [Proposal(self.counts[n]) if n in self.counts else None for n in range(len(factors))]
-            return whole, Report(stride=0.0, mass=self._mass_of(whole), unsure=self._unsure_counts())
+            return whole, Report(stride=0.0, mass=self._mass_of(whole), unsure=self._unsure_counts(plan))
         if counts_afresh := plan.closes or self.held.is_inherited:  # Nothing of a guess may stay.
             plan, settings = replace(plan, share=1.0), replace(settings, period=None)
         anchor = self._anchor if plan.estimated else None
@@ -260,10 +276,17 @@ class PoissonReplica:
         if anchors:  # The pass ends where the sample begins.
             self._kernel.seek(0)
             budget.spare(counted)
+        resumed, cut = self.held.cut if plan.closes else None, None
+        if resumed:
+            self._kernel.seek(resumed.next_slice)
+            budget.spare(resumed.entries)
 
         def completed(seen: list[Array]) -> list[Array]:
-            if anchors:
-                seen = list(map(np.add, seen, sampled))
+            nonlocal cut
+            if anchors or resumed:
+                seen = list(map(np.add, seen, resumed.counts if resumed else sampled))
+            elif plan.brief and plan.share == 1 and budget.done < entries:
+                cut = CutPass([each.copy() for each in seen], budget.done, self._kernel.cursor)
             if anchors and not stopped():
                 self._anchor = Anchor([each.copy() for each in seen], sampled, self._sampled_part)
             return self._completed(start, own, seen, observed)
@@ -284,11 +307,11 @@ class PoissonReplica:
         self._make_room()
         is_afresh = counts_afresh and budget.done >= entries
         unsure = anchor.unsure_part(counts) if anchor else self._unsure_part(plan, budget.passes)
+        is_partial = bool(budget.passes % 1) or (self.held.is_partial and weight < 1 and not is_afresh)
         proposals = self._propose(plan, start, counts, own, 1.0 if is_afresh else weight, unsure)
-        self.held, mass = (
-            self.held._replace(is_inherited=counts_afresh and not is_afresh),
-            self._mass_of(proposals),
-        )
+        self.held = Held(self.counts, self.held.unsure, counts_afresh and not is_afresh, is_partial, cut)
+        mass = self._mass_of(proposals)
+        budget.spend(-resumed.entries if resumed else 0)  # Those were reported with their own period.
         if plan.keeps_rows or anchor:
             proposals[mode], self._unproposed = None, own
         return proposals, Report(
@@ -301,7 +324,7 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             progress_estimate=progress_estimate,
             mass=mass,
-            unsure=self._unsure_counts() if plan.anew else 0.0,
+            unsure=self._unsure_counts(plan) if plan.anew else 0.0,
             spread=spread,
             moved=moved,
         )
@@ -312,15 +335,10 @@ class PoissonReplica:
             return 1.0
         return 0.0 if passes % 1 == 0 else 1.0 if plan.mass else 1 / math.ceil(passes)
 
-    def _unsure_counts(self) -> float:
-        if not (lacking := self.held.unsure * self._total):
+    def _unsure_counts(self, plan: Plan) -> float:
+        """No part of a pass may close the center, so the check allows nothing for one."""
+        if not (lacking := self.held.unsure * self._total) or (plan.closes and self.held.is_partial):
             return 0.0
-        if self._settings.period and self._settings.method == "elastic":
-            # That may end anywhere in a pass, which makes the bound loose.
-            margins = by_row(self._block, self._margins)
-            own = {n: own_shares(self._block, self._margins, n) * margins[n] for n in self._shared_modes}
-            short = (np.maximum(own[n] - self.counts[n].sum(axis=1), 0).sum() for n in own)
-            lacking = min(lacking, float(max(short)))
         held = min((self.counts[mode] for mode in self._shared_modes), key=len)
         return lacking + max(float(self._sums(held).sum()) - self._total, 0.0)  # A start may have any scale.
 
