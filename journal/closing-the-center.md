@@ -21,7 +21,7 @@ Only the last was built. The others were rejected by reasoning.
 ## The design
 
 - **While it trains, the center may hold a guess,** and nobody waits for a lost block. No version is saved meanwhile (`Decision.has_guess`).
-- **A closing step comes before every last refit** (`Plan.closes`). Each block sends the counts that it holds, whole, and the owners build the shared rows from those alone. It needs no pass. Late blocks are gathered first, as before, and a dropped period now also restores the replica's counts.
+- **A closing step comes before every last refit** (`Plan.closes`). Each block sends the counts that it holds, whole, and the owners build the shared rows from those alone. It needs no pass, unless the block's last one [ended early](bugs/a-cut-pass-closed-the-center.md). Late blocks are gathered first, as before, and a dropped period now also restores the replica's counts.
 - **A worker without counts of its own makes a whole pass,** at full weight, whatever the period. That is one rule for a block's new worker in training, for one that joins the closing step, and for all workers of an epoch that starts from a running sum. So an epoch that goes back to an earlier version also ends on counted rows.
 - **Every step rescales every shard** of a shared mode, whichever blocks it names.
 - `Memory.mass` is set only while the shared rows are as one step built them. That alone decides whether a closing step is due. What 94699a4e saved lacks it, and so is closed by a pass.

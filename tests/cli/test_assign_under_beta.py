@@ -29,3 +29,12 @@ def test_other_losses_that_keep_no_totals_ask_for_the_input_and_then_give_them(c
         assign(result, out=tmp_path / "out")
     counts = read(assign(result, tensor, out=tmp_path / "out", cluster=cluster))["count"]
     assert list(counts) == pytest.approx(data.sum(axis=(1, 2))[counts.index], rel=1e-3)
+
+
+def test_a_mode_that_was_held_fixed_asks_for_the_input(cluster, tmp_path):
+    """Its rows have the earlier period's counts."""
+    rows = taps(scale=0.3)
+    earlier = fit(rows, 3, modes=BY_HOUR, cluster=cluster, seed=0)
+    result = fit(rows[::2], warm_start=earlier, fix=["card"], cluster=cluster)
+    with pytest.raises(InputError, match="held card fixed.*give the input"):
+        assign(result, out=tmp_path / "out")

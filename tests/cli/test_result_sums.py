@@ -121,3 +121,14 @@ def test_damaged_sums_are_named(chain, tmp_path):
     (copy.path / "sums/own/part-000001.parquet").unlink()
     with pytest.raises(InputError, match="sums is damaged"):
         copy.sums("own")
+
+
+@pytest.mark.parametrize("days_later", [0, 7])
+def test_a_vast_amount_and_its_reversal_raise_no_alarm(cluster, days_later):
+    """They cancel in their cell, and the sums have added the other rows to them in another order."""
+    taps = week(0).assign(amount=lambda rows: 0.01 * (1 + rows.index % 97))
+    wrong = taps[:1].assign(amount=4929123456789012.0)
+    reversal = wrong.assign(amount=-wrong.amount, time=wrong.time + pd.Timedelta(days=days_later))
+    options = {"value": "amount", "loss": "gaussian", "allow_overlap": True, "cluster": cluster}
+    result = elastic_cp.fit(pd.concat([wrong, taps, reversal]), 2, modes=MODES, **options)
+    assert result.summary.total == pytest.approx(taps.amount.sum(), abs=1)

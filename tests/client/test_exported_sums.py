@@ -22,7 +22,9 @@ FILES = 6
 def layout():
     problem, schema = SimpleNamespace(totals=SimpleNamespace(absolute=0)), SimpleNamespace(value=None)
     grid = SimpleNamespace(counts=(FILES, 1))
-    return SimpleNamespace(checksums={}, dictionaries=None, grid=grid, problem=problem, schema=schema)
+    return SimpleNamespace(
+        checksums={}, cancelled=0, dictionaries=None, grid=grid, problem=problem, schema=schema
+    )
 
 
 @pytest.fixture

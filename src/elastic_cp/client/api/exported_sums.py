@@ -46,7 +46,7 @@ async def fetched_sums(
     for part in parts[1:]:  # Each may take seconds, and a thread cannot be cancelled.
         own = await asyncio.to_thread(_with_part, own, part, blocks)
     if expected := layout.checksums:
-        magnitude = max(layout.problem.totals.absolute, *map(abs, expected.values()))
+        magnitude = max(layout.problem.totals.absolute + layout.cancelled, *map(abs, expected.values()))
         by_table, has_values = await asyncio.to_thread(checksums.of_sums, own), bool(layout.schema.value)
         checksums.require_agreement("the result's sums", by_table, expected, magnitude, has_values=has_values)
     earlier = None

@@ -42,6 +42,8 @@ def require_counts(result: ResultFolder, mode: str) -> None:
         cause = "has odds that are far above the counts"
     elif not (loss.by_counts or (isinstance(loss, Poisson) and _are_small_odds(result, mode, fitted))):
         cause = f"has the {loss.name} loss, under which its sums by {mode} are not the input's"
+    elif mode in map(summary.names.called, summary.options.get("fix") or ()):
+        cause = f"held {mode} fixed, so its sums by {mode} are not the input's"
     elif not summary.converged and result.mode_index(mode) != summary.slice_mode:
         cause = f"has not converged, so its sums by {mode} are not the input's"
     if cause:

@@ -193,6 +193,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     """What each block needs. Empty in a record from before that was kept."""
     checksums: dict[str, float] = {}
     """Of the tensor's totals by label, as `tensor/audit/checksums.py` defines them. Empty likewise."""
+    cancelled: float = 0.0
+    """At most so much of the rows' sizes has cancelled within cells. Sums of rows are rounded by that too."""
     dataset: VersionRead | None = None
 
     @property

@@ -4,6 +4,7 @@ import functools
 import itertools
 import math
 import operator
+import sys
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
@@ -145,6 +146,7 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         loaded=placement.share_a_host(view.members),
         memory=memory,
         checksums=checksums,
+        cancelled=min(sum(tally.cancelled for tally in tallies), sys.float_info.max),
         dataset=inputs.dataset and replace(inputs.dataset, counts=DayCounts(), rows_by_day={}),
     )
 

@@ -23,8 +23,8 @@ class GiantCell:
         self.rows, self._parts = tiles.rows, -(-tiles.rows // at_once)
         self._tiles, self._has_void, self._at_once, self._pool = tiles, has_void, at_once, pool
 
-    def summed(self) -> tuple[float, int, int]:
-        """The sum, the rows that are not void, and those of them that are not 0.
+    def summed(self) -> tuple[float, float, int, int]:
+        """The sum, the size of its terms below 0, the rows that are not void, and those that are not 0.
 
         A sum of floats depends on their order, so they are added one by one in the order of their bits.
         """
@@ -39,7 +39,7 @@ class GiantCell:
                 self._are_live(field), cuts.searchsorted(bits_of(tile)(places, field)), self._parts
             )
 
-        total, rows, addends = 0.0, 0, 0
+        total, negative, rows, addends = 0.0, 0.0, 0, 0
         for (bits,), counts in self._distinct(part_of, bits_of):
             values, starts = bits.view(np.float64), offsets_of(counts)
             rows, addends = rows + int(starts[-1]), addends + int(counts[values != 0].sum())
@@ -47,7 +47,8 @@ class GiantCell:
                 own = np.repeat(values, np.diff(starts.clip(first, first + self._at_once)))
                 with np.errstate(over="ignore"):  # The opener refuses such a sum.
                     total = float(np.cumsum(np.append(total, own))[-1])
-        return total, rows, addends
+                    negative -= float(own.clip(max=0).sum())
+        return total, negative, rows, addends
 
     def count_equals(self, compared: Sequence[int], with_equals: Array, shares: Array) -> int:
         """As in `settle.c`. Both arrays are by piece. Returns how many rows equal an earlier one."""

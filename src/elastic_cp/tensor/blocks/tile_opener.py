@@ -63,6 +63,8 @@ class Tally(msgspec.Struct, frozen=True, eq=False):
     """Of the rows that count."""
     incomplete: dict[int, int] = {}
     """The void ones that an empty cell kept out, by their `counts.marks`."""
+    cancelled: float = 0.0
+    """The rows' sizes exceed the cells' by at most this."""
 
 
 class Opened(msgspec.Struct, frozen=True, eq=False):
@@ -106,6 +108,7 @@ class _Native(ctypes.Structure):
         *((name, ctypes.c_double) for name in ("total", "absolute", "squares", "largest")),
         ("buffers", ctypes.c_int64 * 14),
         ("sums", NativeSums),
+        ("negative", ctypes.c_double),
     )
 
 
@@ -294,7 +297,8 @@ class BlockOpener(_Opener):
             native.equal_rows += cell.count_equals(self._compared(), self._with_equals, self._shares)
         if dated >= 0:
             cell.tally(dated, *self._dated[1:])
-        total, rows, addends = cell.summed()
+        total, negative, rows, addends = cell.summed()
+        native.negative += negative
         native.void_rows += cell.rows - rows
         for marks in cell.marks_of_void() if rows < cell.rows else ():
             self._incomplete = added(self._incomplete, tallied(marks))
@@ -374,7 +378,8 @@ class BlockOpener(_Opener):
         equals = Equals.by_piece(native.equal_rows, self._with_equals, self._shares)
         ones, others, amounts = self._dated
         hours = hours_of_quarters(self._quarters, ones + others, ones + amounts)
-        tally = Tally(native.repeats, native.superseded, native.void_rows, equals, hours, self._incomplete)
+        counts = native.repeats, native.superseded, native.void_rows
+        tally = Tally(*counts, equals, hours, self._incomplete, 2 * native.negative)
         sums = self._sums.finish(block, labels, margins) if self._sums else None
         binary = bool(native.entries & _BINARY)
         return Opened(

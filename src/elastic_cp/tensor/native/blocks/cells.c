@@ -119,10 +119,11 @@ INLINE void sum_repeats(Opening *opening, const Layout *layout, const uint64_t *
     int type = layout->value_type, count = 0;
     int64_t addends = 0, repeats = 0;
     uint64_t strip[STRIP * MAX_WORDS];
-    double values[STRIP], sum = 0;
+    double values[STRIP], sum = 0, negative = 0;
     for (int64_t i = 0; i < rows; i++, keys += words) {
         double value = value_of(field_in(keys, place), type);
         sum += value;
+        negative -= value < 0 ? value : 0;
         addends += value != 0;
         if (i + 1 < rows) {
             uint64_t differs = 0;
@@ -143,6 +144,7 @@ INLINE void sum_repeats(Opening *opening, const Layout *layout, const uint64_t *
     }
     write_strip(opening, layout, strip, values, count, words);
     opening->repeats += repeats;
+    opening->negative += negative;
 }
 
 /* Whether the rows are counts above 0, and a cell's other indices have 16 bits each, and 32 together. */

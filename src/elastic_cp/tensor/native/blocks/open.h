@@ -37,6 +37,7 @@ typedef struct {
     double total, absolute, squares, largest;
     Buffer buffers[OPENING_BUFFERS];
     Sums sums;
+    double negative; /* the sizes of the rows below 0 that may have cancelled others in their cells */
 } Opening;
 
 /* An opened row is its slice, its other indices in order, its value, and then the fields that are not UNUSED.
