@@ -39,7 +39,7 @@ def fetch_sums(monkeypatch, layout):
     monkeypatch.setattr(exported_sums, "files_of", lambda _: range(FILES))
     record = SimpleNamespace(id="job", spec=True, layout=layout, warm_start=None)
     summary, patience = (
-        SimpleNamespace(warm_start=None, unknown_in=None, rider_modes=[]),
+        SimpleNamespace(warm_start=None, unknown_in=None, options={}, rider_modes=[]),
         SimpleNamespace(moved=lambda: None),
     )
     return lambda: exported_sums.fetched_sums(None, record, summary, patience)
