@@ -36,5 +36,5 @@ def test_a_mode_that_was_held_fixed_asks_for_the_input(cluster, tmp_path):
     rows = taps(scale=0.3)
     earlier = fit(rows, 3, modes=BY_HOUR, cluster=cluster, seed=0)
     result = fit(rows[::2], warm_start=earlier, fix=["card"], cluster=cluster)
-    with pytest.raises(InputError, match="held card fixed.*give the input"):
+    with pytest.raises(InputError, match=r"held card fixed.*give the input"):
         assign(result, out=tmp_path / "out")
