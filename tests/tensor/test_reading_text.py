@@ -65,6 +65,7 @@ def test_spreadsheet_forms_read_like_the_clean_file(tmp_path, text):
         ("a,b,fare\nx,y,2.5\n", "'fare' holds fractions.*--value"),
         ("a,b,value,count\nx,y,1,2\n", "choose with --value"),
         ("a,count\nx,1\n", "2 to 8 modes, not 1"),
+        ("a,%hour\nx,y\n", "cannot be called .%hour.*rename the column"),
         ("a,b,c,d,e,f,g,h,i\n1,1,1,1,1,1,1,1,1\n", "2 to 8 modes, not 9"),
         ("a b\n1 2\n", "no row of two or more column names"),
         ("a,b\n", "no entries"),

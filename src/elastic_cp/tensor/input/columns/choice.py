@@ -36,6 +36,18 @@ from elastic_cp.tensor.labelling.spellings import fractions_in
 from elastic_cp.tensor.source import INSTANT, MOST_MODES, Evidence, Filter, InputOptions, Mode, Schema
 
 _VALUE_NAMES = ("value", "count")
+_RESERVED_NAMES = (
+    "%all",
+    "%component",
+    "%day",
+    "%hour",
+    "%quarter",
+    "%sum",
+    "%total",
+    "%unknown",
+    "%weekday",
+)
+"""Tables of sums have these beside the modes' names."""
 _LARGEST_SIZE = 2**31 - 1
 _MOST_FRACTIONS = 4096
 
@@ -163,6 +175,8 @@ def _modes(
         raise InputError(f"--shape has {len(options.shape)} sizes, but {table.path} has {len(asked)} modes")
     modes = []
     for position, (each, name) in enumerate(zip(asked, _mode_names(asked), strict=True)):
+        if name in _RESERVED_NAMES:
+            raise InputError(f"{table.path}: a mode cannot be called {name!r}; rename the column")
         mode = _mode(table, each, name, sample, options, options.shape[position] if options.shape else 0)
         cells = samples.filled(sample[own := table.find(each.column)], options) if not options.modes else ()
         is_kept_time = options.keeps_times and mode.time_part
