@@ -2,6 +2,7 @@
 
 import gzip
 import shutil
+from datetime import timedelta
 
 import pyarrow as pa
 import pytest
@@ -126,3 +127,41 @@ def test_a_trimmed_file_is_known_beside_an_erased_station_and_an_unloaded_week(d
     write(tmp_path / "1.csv", [row for row in rows if row["card"] != gone])
     dataset.add(tmp_path)
     assert dataset.show().rows == sum(row["card"] != gone for row in taps(0) + taps(7))
+
+
+def test_a_second_correction_under_a_fixed_name_counts_after_an_erasure(add, dataset, tmp_path):
+    add(write(tmp_path / "taps.csv", rows := taps(0)), order="added")
+    dataset.erase({"card": ["nobody"]})
+    assert add(write(tmp_path / "fixes.csv", voided(rows[:50]))) == 50
+    write(tmp_path / "taps.csv", changed(rows[:50], time=lambda own: own + timedelta(1)) + rows[50:])
+    assert add(tmp_path) == 0
+    assert dataset.show().rows_by_day == {str(day(0)): 150, str(day(1)): 50}
+
+
+def test_a_day_that_came_in_several_files_is_refused_when_it_comes_again(dataset, tmp_path):
+    rows = timed(taps(0, 900), "%Y-%m-%d %H:00")
+    for number in range(3):
+        write(tmp_path / f"line-{number}.csv", rows[number::3])
+    dataset.add(tmp_path, modes=STORED[1:], no_key=True, equal_rows_are_usual=True)
+    with pytest.raises(InputError, match=rf"export\.csv repeats 900 rows of {day(0)} .*several files"):
+        dataset.add(write(tmp_path / "export.csv", rows + timed(taps(1, 900), "%Y-%m-%d %H:00")))
+
+
+def test_a_correction_of_a_later_date_needs_no_word_once_its_batch_is_archived(add, tmp_path):
+    add(write(tmp_path / f"batch=1/taps-{day(0)}.csv", taps(0)))
+    shutil.rmtree(tmp_path / "batch=1")
+    assert add(write(tmp_path / f"batch=2/fixes-{day(1)}.csv", voided(taps(0)[:50]))) == 50
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hidden name sorts before all unseen ones")
+def test_a_late_file_does_not_beat_a_name_that_an_erasure_has_hidden(add, dataset, tmp_path):
+    add(write(tmp_path / "taps-120000.csv", voided(numbered(0, 700_000)[:50]) + numbered(1, 700_000)))
+    dataset.erase({"card": ["120000"]})
+    assert add(write(tmp_path / "taps-060000.csv", numbered(0, 700_000))) == 50
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the nodes are asked for the hidden path")
+def test_a_sound_week_can_be_unloaded_though_an_erasure_has_hidden_its_files_name(add, dataset, tmp_path):
+    add(write(tmp_path / "late-700007.csv", numbered(0, 700_000) + numbered(7, 700_000)))
+    dataset.erase({"card": ["700007"]})
+    dataset.unload(day(0))

@@ -96,11 +96,48 @@ def test_a_new_export_brings_a_week_back(cluster, dataset, tmp_path, event):
         dataset.add(write(tmp_path / "old/c.csv", taps(8)))
     assert dataset.show().unloaded_weeks == (day(0),)
     dataset.add(export := write(tmp_path / "old/export.csv", rows))
-    if event in ("erasure at the source", "another feed"):  # Only the operator can tell that it is whole.
+    if event == "erasure at the source":  # Only the operator can tell that it is whole.
         with pytest.raises(InputError, match=f"--refill {day(0)}"):
             inspect(dataset, cluster=cluster)
         dataset.add(export, refill=day(0))
     assert dataset.show().unloaded_weeks == ()
+
+
+@pytest.mark.parametrize("cover", ["an earlier erasure", "new rows"])
+def test_a_short_export_ends_no_unload(dataset, tmp_path, cover):
+    main, late = taps(0), changed(taps(0, 2, "late"), card=lambda _: "late")
+    write(tmp_path / "2-late.csv", late)
+    dataset.add([write(tmp_path / "1.csv", main + taps(7)), tmp_path / "2-late.csv"], modes=STORED, key=KEY)
+    more = taps(0, 10, "new") * (cover == "new rows")
+    if not more:
+        dataset.erase({"card": sorted({row["card"] for row in main})[:10]})
+    whole = dataset.show().rows + len(more)
+    dataset.unload(day(0))
+    dataset.add(write(tmp_path / "3-export.csv", main + more))
+    assert dataset.show().unloaded_weeks == (day(0),)
+    assert dataset.add(tmp_path).rows == whole
+
+
+def test_a_refill_that_is_repeated_ends_no_unload(dataset, tmp_path):
+    paths = [write(tmp_path / f"{number}.csv", taps(number)) for number in (0, 1, 2, 7, 8)]
+    dataset.add(tmp_path, modes=STORED, no_key=True)
+    dataset.drop(day(1))
+    dataset.unload(day(2))
+    assert dataset.add(paths[0], refill=day(0)).version == dataset.add(paths[0], refill=day(0)).version
+    assert dataset.add(tmp_path).rows == 1000
+
+
+def test_rows_without_a_time_come_back_under_their_own_day(cluster, dataset, tmp_path):
+    for number in range(3):
+        keyless = changed(timeless(taps(number, 3, "no key")), **{KEY[-1]: lambda _: None})
+        write(tmp_path / f"{number}.parquet", taps(number) + timeless(taps(number, 10, "no time")) + keyless)
+        dataset.add(tmp_path, modes=STORED, key=KEY, drop_incomplete=True)
+    dataset.drop(day(1))
+    dataset.add(tmp_path, refill=day(0))
+    for left in (3, 2):
+        dataset.drop(day(3 - left))
+        found = fit(dataset, 1, cluster=cluster, modes=["card", "station"]).summary
+        assert (found.total, found.incomplete_rows) == (210 * left, 3 * left)
 
 
 @pytest.mark.parametrize(("days", "strays"), [(27_000, 100), (300, 3)])

@@ -2,12 +2,11 @@
 
 import pytest
 
-from elastic_cp import Cluster, InputError
-from tests.cli.dataset_support import KEY, STORED, day, taps, voided, write
-
-pytestmark = pytest.mark.parametrize("release", ["fe49e0b7"], indirect=True)
+from elastic_cp import Cluster, InputError, inspect
+from tests.cli.dataset_support import KEY, STORED, changed, day, taps, voided, write
 
 
+@pytest.mark.parametrize("release", ["fe49e0b7"], indirect=True)
 def test_the_right_date_brings_back_every_file_and_no_erased_rider(release, tmp_path):
     home, folder, erased = tmp_path / "cluster", tmp_path / "in", taps(0)[0]["card"]
     (cards := tmp_path / "cards.txt").write_text(erased)
@@ -39,5 +38,26 @@ def test_the_right_date_brings_back_every_file_and_no_erased_rider(release, tmp_
             for dataset in (keyed, plain):
                 assert dataset.add(folder, drop_before=day(0)).files_added == 0
                 assert dataset.show().dropped_before == day(1)
+        finally:
+            cluster.down()
+
+
+@pytest.mark.parametrize("release", ["94699a4e"], indirect=True)
+def test_rows_without_a_time_or_a_key_come_back_once(release, tmp_path):
+    home, folder = tmp_path / "cluster", tmp_path / "taps"
+    release.run("cluster", "up", home, "--nodes", 2)
+    try:
+        for number in (0, 7):
+            timeless = changed(taps(number, 10, "no time"), time=lambda _: None)
+            write(folder / f"{number}.parquet", taps(number) + timeless)
+            words = "--modes", ",".join(STORED), "--no-key", "--drop-incomplete", "--cluster", home
+            release.run("dataset", "add", "taps", folder, *words)
+    finally:
+        release.run("cluster", "down", home)
+    with Cluster.up(home, 2) as cluster:
+        try:
+            (dataset := cluster.dataset("taps")).drop(day(7))
+            dataset.add(folder, refill=day(0))
+            assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == 420
         finally:
             cluster.down()

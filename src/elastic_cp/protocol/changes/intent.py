@@ -1,6 +1,7 @@
 """What a change is to do, as it is known before any row is read. Each epoch works that out anew."""
 
 from dataclasses import dataclass, field
+from datetime import date
 from functools import partial
 
 from msgspec.structs import replace
@@ -50,9 +51,9 @@ class Intent:
 
     @property
     def refilled_week(self) -> int | None:
-        """An unloaded one that the add says is whole again."""
+        """An unloaded one that the add says is whole again. The first date only takes a drop back."""
         day, before = self.change.refills, self.claimed.before
-        week = int(week_of(day_of(day))) if day and day >= (before or day) else None
+        week = int(week_of(day_of(day))) if day and day > (before or date.min) else None
         return week if week in self.dataset.unloaded else None
 
     @property

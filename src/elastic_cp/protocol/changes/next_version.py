@@ -70,7 +70,7 @@ async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
         files = [*notes.added, *written.added]
         await file_order.refuse_doubts(view, dataset, inputs, files, len(notes.added), outcome)
     erased = sum(own.erased for own in written.counts) if inputs else 0
-    new = files_read_again.without_refilled(new, erased, intent.refilled_week)
+    new = files_read_again.without_refilled(new, dataset.rows_by_day, erased, intent.refilled_week)
 
     view.writer.enter("save")
     if notes.added or written.added:
@@ -138,8 +138,9 @@ def _plan(
         day_of(before) if before else None,
         notes.erased,
         dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
-        files_read_again.weeks_to_store(dataset, known.values(), notes.added),
+        again := files_read_again.weeks_to_store(dataset, known.values(), notes.added),
         today=today,
+        undated_days=files_read_again.undated_days(again, notes.added),
         refilled=files_read_again.to_refill(dataset, notes.added, known.values()),
         rehashes=any(notes.added[at].lacks_hashes for at in known.values()),
         finds_copies=dataset.equal_rows_are_usual,
@@ -180,8 +181,11 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
     if intent.repeats_erasures and dataset.is_unconfirmed:  # That version is still the restore's.
         since = dataset.version + 1 - dataset.restored_in
         new = replace(new, restored_in=dataset.version + 1, restored_past=dataset.restored_past + since)
-    days = plan.first_day, last_usual_day(new.rows_by_day, plan.today)
-    counted = unstored.after(dataset.unstored, read.counts, *days, has_reread=bool(plan.again))
+    last_day = max(plan.undated_days.values(), default=last_usual_day(new.rows_by_day, plan.today))
+    booked = {intent.notes.added[at].undated_day for at in plan.refilled}
+    counted = unstored.after(
+        dataset.unstored, read.counts, plan.first_day, last_day, has_reread=bool(plan.again), booked=booked
+    )
     refiles = dropped_days.refiles(dataset, columns)
     unhashed = lost_files.unhashed_before(dataset, new, plan, written.lost.forgotten, refiles=refiles)
     return lists.with_dates_left_out(replace(new, noted_unstored=counted, noted_unhashed=unhashed), read)

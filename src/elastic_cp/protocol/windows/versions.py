@@ -104,11 +104,12 @@ def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: rang
     for monday in (7 * week - 3 for week in sorted(dataset.unloaded)):
         days = [day for day in range(max(monday, first), monday + 7) if window is None or day in window]
         if not closed.issuperset(days):
+            said = monday + 6 if days[0] == first else days[0]  # The first date only takes a drop back.
             raise InputError(
                 f"the week of {date_of(monday)} was unloaded from dataset {dataset.name}, and lacks rows. "
                 "Add its files again, with those that had its late rows. If a new export has brought it "
-                f"back, add that once more with --refill {date_of(days[0])}. Or choose other dates with "
-                "--since and --until. To go on without those rows, say "
+                f"back, add that once more with --refill {date_of(said)}. "
+                "Or choose other dates with --since and --until. To go on without those rows, say "
                 f"--closed {date_of(days[0])}..{date_of(days[-1])}"
             )
 

@@ -1,7 +1,7 @@
 """Finds a day that an export brings again, in a dataset whose different rows are often equal.
 
 That a new row equals a stored one then tells nothing. But a copy also has each row exactly as often as the
-stored file has. Between independent files, that holds for at most 37% of the rows.
+stored file has, or as all have together. Between independent files, that holds for at most 37% of the rows.
 """
 
 from collections import Counter
@@ -16,6 +16,8 @@ from elastic_cp.tensor.stored.rows import Rows
 
 ANY = -1
 """In the place of a stored file: the count is of all the new file's rows of that day."""
+TOGETHER = -2
+"""In the place of a stored file: all of them, as if they were one."""
 COPIED_SHARE, FEWEST_ROWS = 0.8, 50
 
 Count = tuple[int, int, int, int]
@@ -43,6 +45,9 @@ class Copies:
         new, stored = np.flatnonzero(~is_stored[firsts]), np.flatnonzero(is_stored[firsts])
         new = new[np.argsort(marks[new])]
         self._add(files[new], np.full(len(new), ANY), codes[new], rows[new])
+        totals = np.bincount(groups[firsts[stored]], rows[stored], met.size)
+        same = new[totals[groups[firsts[new]]] == rows[new]]
+        self._add(files[same], np.full(len(same), TOGETHER), codes[same], rows[same])
         stored = stored[np.isin(marks[stored], marks[new])]
         twins = new[marks[new].searchsorted(marks[stored])]
         self._add(files[twins], files[stored], codes[stored], rows[stored])
@@ -65,7 +70,7 @@ def first_copied(counts: Iterable[Count]) -> Count | None:
     total = Counter[tuple[int, int, int]]()
     for new, stored, day, rows in counts:
         total[new, stored, day] += rows
-    for (new, stored, day), rows in sorted(total.items()):
+    for (new, stored, day), rows in sorted(total.items(), key=lambda own: (own[0][1] < 0, own)):
         if stored != ANY and rows >= max(FEWEST_ROWS, COPIED_SHARE * total[new, ANY, day]):
             return new, stored, day, rows
     return None

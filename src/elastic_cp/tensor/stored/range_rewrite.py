@@ -103,6 +103,8 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     today: int = 0
     refilled: dict[int, int] = {}
     """Some of `again`, each with the day before which its rows are to be stored too."""
+    undated_days: dict[int, int] = {}
+    """Some of `again`, each with the day that its rows without a time had."""
     rehashes: bool = False
     """All rows that are read again meet the stored ones, for the hashes of those that have lost."""
     finds_copies: bool = False
@@ -235,7 +237,7 @@ class Rewriter:
                 for tables, table in zip(self._codes, codes, strict=True):
                     tables[index] = table.astype(np.int64)
         self._no_date = undated_bit(plan.form.schema)
-        self._last_time, self._span = self._times_of_the_add(new)
+        self._last_times, self._spans = self._times_of_the_add(new)
         self._days = (
             self._lists[self._dated].values // QUARTERS_A_DAY if self._dated else np.zeros(1, np.int64)
         )
@@ -450,18 +452,23 @@ class Rewriter:
         first_day = int(days.min(initial=UNDATED) if week == week_of(UNDATED) else days.min())
         return Ended(written, low, high, first_day, int(days.max()))
 
-    def _times_of_the_add(self, new: NewRows | None) -> tuple[int, int]:
-        """The code of its last day, and the days that it spans, which are none if it has no times."""
+    def _times_of_the_add(self, new: NewRows | None) -> tuple[Array, Array]:
+        """The code of a file's last day, and the days that its add spans, which are none if it has no times.
+
+        The last of each is for all later files.
+        """
         if not self._dated:
-            return 0, 0
+            return np.zeros(1, np.int64), np.zeros(1, np.int64)
         listed = self._lists[self._dated]
         quarters = listed.values[: len(new.labels_of(self._fields[self._dated])) if new else None]
         days = (new and new.rows_by_day) or tallied(quarters // QUARTERS_A_DAY)
         last = last_usual_day(days, self._plan.today) or self._plan.last_day
-        self._lists[self._dated], (_, codes) = common_codes(
-            [listed, Labels(np.array([last * QUARTERS_A_DAY]))]
-        )
-        return int(codes[0]), last + 1 - min(days.keys() - {UNDATED}, default=last + 1)
+        noted = self._plan.undated_days
+        lasts = np.array([noted.get(at, last) for at in range(max(noted, default=-1) + 2)])
+        own, places = np.unique(lasts, return_inverse=True)
+        self._lists[self._dated], (_, codes) = common_codes([listed, Labels(own * QUARTERS_A_DAY)])
+        spans = lasts + 1 - min(days.keys() - {UNDATED}, default=lasts.max() + 1)
+        return codes.astype(np.int64)[places], spans.clip(0)
 
     def _weeks_of(self, rows: Rows) -> Numbers:
         """Their places among the weeks."""
@@ -479,9 +486,10 @@ class Rewriter:
         is_timeless = (self._lists[self._dated].values == 0)[codes] & (
             columns[VOID] & (IS_VOID | self._no_date) != 0
         )
-        columns[self._dated] = np.where(is_timeless, self._last_time, codes)
+        last, span = (own.take(columns[FILE], mode="clip") for own in (self._last_times, self._spans))
+        columns[self._dated] = np.where(is_timeless, last, codes)
         is_undated = is_timeless & (columns[VOID] & IS_VOID == 0)
-        columns[VOID] = np.where(is_undated, columns[VOID] % SPAN + SPAN * self._span, columns[VOID])
+        columns[VOID] = np.where(is_undated, columns[VOID] % SPAN + SPAN * span, columns[VOID])
         return rows._replace(columns=columns)
 
     def _still_wanted(self, rows: Rows) -> Rows:

@@ -1,6 +1,6 @@
 """A dataset's counts of the rows that its adds read and did not store, which no fit could count again."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from datetime import date
 
 import msgspec
@@ -31,11 +31,18 @@ def of_an_earlier_release(seen: Seen, options: InputOptions, rows_by_day: Mappin
 
 
 def after(
-    stored: Unstored, read: DayCounts, first_day: int | None, last_day: int, *, has_reread: bool
+    stored: Unstored,
+    read: DayCounts,
+    first_day: int | None,
+    last_day: int,
+    *,
+    has_reread: bool,
+    booked: Set[int | None] = frozenset(),
 ) -> Unstored:
     """After a change that has `read` some files, and dropped the days before the first.
 
-    A file that is read again must not count twice, so such a change only raises a count to its own.
+    A file that is read again must not count twice, so such a change only raises a count to its own. Such
+    files' rows without a time were counted under the `booked` days.
     """
 
     def joined(own: Mapping[int, int], new: Mapping[int, int]) -> dict[int, int]:
@@ -44,7 +51,9 @@ def after(
     incomplete = dict(stored.incomplete)
     for mark, rows in read.incomplete.items():
         if (day := day_of_mark(mark)) == UNDATED:
-            day = last_day
+            day, others = last_day, booked - {last_day}
+            if (rows := rows - sum(incomplete[at].get(mark, 0) for at in incomplete if at in others)) <= 0:
+                continue
         incomplete[day] = joined(incomplete.get(day, {}), {mark: rows})
     unfiltered, first = joined(stored.unfiltered, read.unfiltered or {}), first_day or day_of(date.min)
     return Unstored(

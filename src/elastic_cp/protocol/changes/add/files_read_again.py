@@ -11,8 +11,9 @@ Rules:
 - So it is after `--settled-before`, for the hashes of its rows that have lost.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from datetime import date
+from itertools import product
 
 from msgspec.structs import replace
 
@@ -27,9 +28,6 @@ from elastic_cp.tensor.days.counts import UNDATED
 from elastic_cp.tensor.source import BY_ADD, InputOptions
 from elastic_cp.tensor.stored.columns import week_of
 from elastic_cp.tensor.stored.range_rewrite import Plan
-
-LATE_SHARE = 0.1
-"""A day that has grown by more while it was unloaded may have another feed's rows, and not its own."""
 
 
 def without_week(dataset: DatasetRecord, week: int, added: Sequence[Added]) -> DatasetRecord:
@@ -166,18 +164,33 @@ def weeks_to_store(
 ) -> dict[int, list[int]]:
     weeks = {at: [week for week, own in dataset.unloaded.items() if at in own] for at in numbers}
     for at, end in to_refill(dataset, added, numbers if added else ()).items():
-        # Earlier releases noted no such day, and only a key keeps those rows from counting twice.
-        day, has_key = added[at].undated_day, dataset.schema and dataset.schema.key
-        if has_key if day is None else day_of(dataset.before or date.min) <= day < end:
+        day, first = added[at].undated_day, day_of(dataset.before or date.min)
+        if _may_lack_undated(dataset, at, added[at], first) if day is None else first <= day < end:
             weeks[at].append(int(week_of(UNDATED)))
     return weeks
+
+
+def _may_lack_undated(dataset: DatasetRecord, number: int, file: Added, first_day: int) -> bool:
+    """Earlier releases noted no day for those rows. Without a key, any that are stored would count twice."""
+    undated = (own.inputs for own in dataset.tile_files if week_of(own.first_day) == week_of(UNDATED))
+    if dataset.schema and dataset.schema.key:
+        return True
+    is_kept = not file.weeks or max(file.weeks) >= week_of(first_day)
+    return bool(is_kept) and not any(low <= number < high for low, high in undated)
+
+
+def undated_days(again: Mapping[int, Collection[int]], added: Sequence[Added]) -> dict[int, int]:
+    """Of the files whose rows without a time return, and are to be dropped as they were."""
+    return {
+        at: day for at, own in again.items() if week_of(UNDATED) in own and (day := added[at].undated_day)
+    }
 
 
 def as_read(files: Sequence[Added], stored: int, plan: Plan, last_day: int) -> list[Added]:
     """The first so many `files` were `stored` before the add, which has this last day."""
     noted = [*files[:stored], *(replace(own, undated_day=last_day) for own in files[stored:])]
     for at, weeks in plan.again.items():
-        day = last_day if week_of(UNDATED) in weeks else noted[at].undated_day
+        day = plan.undated_days.get(at, last_day) if week_of(UNDATED) in weeks else noted[at].undated_day
         noted[at] = replace(noted[at], lacks_before=None, undated_day=day, lacks_hashes=False)
     return noted
 
@@ -204,20 +217,22 @@ def after(
     return replace(dataset, dropped_from=max(ends), unloaded=unloaded, unloaded_rows=rows)
 
 
-def without_refilled(dataset: DatasetRecord, erased: int, said: int | None) -> DatasetRecord:
+def without_refilled(
+    dataset: DatasetRecord, earlier: Mapping[int, int], erased: int, said: int | None
+) -> DatasetRecord:
     """A week that has come back from a new export no longer waits for its old files.
 
-    Late rows may have joined it, and so many of the add's rows were of `erased` labels.
+    The days had the `earlier` rows before the add, which may be late ones. So many of its rows were of
+    `erased` labels. Only exact counts tell, since any surplus could stand for rows that are missing.
     """
-    back = {said}
-    for week in {int(week_of(day)) for day in dataset.unloaded_rows}:
-        days = [
-            (rows, dataset.rows_by_day.get(day, 0))
+    back, now = {said}, dataset.rows_by_day
+    for week, late in product({int(week_of(day)) for day in dataset.unloaded_rows}, ({}, earlier)):
+        lacking = [
+            rows - now.get(day, 0) + late.get(day, 0)
             for day, rows in dataset.unloaded_rows.items()
             if week_of(day) == week
         ]
-        are_alike = all(0 < now <= (1 + LATE_SHARE) * then for then, now in days)
-        if are_alike and sum(max(0, then - now) for then, now in days) <= erased:
+        if min(lacking) >= 0 and sum(lacking) in (0, erased):
             back.add(week)
     return replace(
         dataset,

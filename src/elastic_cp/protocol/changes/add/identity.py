@@ -5,6 +5,7 @@ Rules:
   skipped wherever it lies, and keeps its place in the order.
 - Other bytes at a stored file's path are that file if they have just its stored rows after an erasure. They
   are a new one if that file is found elsewhere, or with `--order added`. Otherwise they are refused.
+  With that order, a file that was corrected may correct again, so only its rows' hashes can tell.
 - A second copy beside the first is a file of its own only on the user's word, and where that would matter.
 - A table from memory is one input. It is in only if all its parts are.
 """
@@ -77,7 +78,9 @@ async def of_files(
         copies = await compute(lambda: listing.copies(digests, unpacked, read))
     own_files = await _files_of_their_own(view, dataset, listing, copies)
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
-    for at in sorted(changed.keys() - await _only_trimmed(view, dataset, notes, changed, listing.named)):
+    may_be_new = options.order == BY_ADD and not dataset.reverts
+    compared = {at: own for at, own in changed.items() if not (may_be_new and notes.added[at].is_corrected)}
+    for at in sorted(changed.keys() - await _only_trimmed(view, dataset, notes, compared, listing.named)):
         if options.order != BY_ADD:
             raise InputError(
                 f"{changed[at].file.path} has changed since it was added to dataset {dataset.name}, and "

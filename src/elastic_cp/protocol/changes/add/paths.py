@@ -25,8 +25,9 @@ def is_late(path: str, other: str) -> bool:
     """Whether it would sort first by its folders' dates and its name, if the other's feed had moved."""
     (folder, name), (theirs, their_name) = posixpath.split(path), posixpath.split(other)
     are_apart = feed_of(path)[0] != feed_of(other)[0]
-    dates = [[own[0] for own in _DATE.finditer(each)] for each in (folder, theirs)]
-    return (dates[0], name) < (dates[1], their_name) and (are_apart or bool(_DATE.search(path)))
+    dates = [[own[0] for own in _DATE.finditer(each)] for each in (folder, theirs, path, other)]
+    is_no_later = [] < dates[2] <= (dates[3] or dates[2])
+    return (dates[0], name) < (dates[1], their_name) and (are_apart or is_no_later)
 
 
 def named_by(inputs: Collection[str]) -> Callable[[str], bool]:
