@@ -12,3 +12,14 @@
 | At an earlier release's cluster, `fit` said "no answer from the ledger". | The refusal's text was not the stall's. | It is now. | Only the tester's script |
 
 **What stays.** Names still decide. If a dataset stores an id of each trip under a name that does not say so, beside riders whose name does not either, the trips are counted. Counting every such column would end that, at a count for each.
+
+## Later finds of the same test
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| One withheld fit broke a viewer's status page, and `status JOB`. | Both took a version to mean that there is a fit to print. | They say "withheld". | `test_a_withheld_fit_has_a_status_line_and_a_place_on_the_page` |
+| A note of `anomalies` came only in the week in which a station's only rider stayed away. | It was printed when a row was removed. | It comes whenever the copy lacks labels of that mode. `test_like_the_keys.py` had demanded the leak, and now demands the note. | `test_the_note_of_withheld_anomalies_comes_whether_or_not_there_are_any` |
+| A local cluster's restore revived a revoked token, if the copy was an earlier release's or had been started. | Only the script that copies marked the nodes. | So does the one that restores. | `test_after_a_restore_tokens_wait_for_the_operator` |
+| A repeat that a proxy delivered twice failed both copies. | Each took the other's job for that of an earlier attempt, and deleted it. | Only a lower attempt's job goes. | `test_two_copies_of_one_attempt_leave_each_others_job_alone` |
+
+**Open.** A short column called `passengers` is taken for the riders beside a long `account`, and the fit is withheld. The names decide before any size is known. `test_counted_riders.py` has it as an expected failure.

@@ -9,7 +9,7 @@ from elastic_cp.protocol.core.dataset_states import Copies
 
 def test_absent_and_damaged_weeks_are_told_apart():
     copies = Copies(9, 100, 0, 2, damaged_weeks=(date(2025, 3, 17),), absent_weeks=(date(2025, 3, 10),))
-    facts = mock.Mock(copies=copies)
+    facts = mock.Mock(copies=copies, changing={})
     facts.name = "taps"
     notes = _notes(facts)
     assert "2 of its 9 files" in next(notes)

@@ -6,6 +6,7 @@ import pytest
 
 import elastic_cp
 from elastic_cp import Forbidden
+from tests.cli.running import TAP_MODES
 from tests.gateway.site import LONELY_STATION, week
 
 
@@ -25,3 +26,27 @@ def test_trips_are_not_taken_for_riders(site, column):
     options = {"modes": ["tapped_at:weekday", "tapped_at:hour"], "where": {"station": LONELY_STATION}}
     with pytest.raises(Forbidden, match="fewer than 50 riders"):
         elastic_cp.fit(f"dataset:{column}", 1, cluster=site.of("analyst"), **options)
+
+
+def test_a_withheld_fit_has_a_status_line_and_a_place_on_the_page(site):
+    (job := site.cluster.submit(week(0), 1, modes=["station", "tapped_at:hour"])).wait()
+    assert "fit withheld" in site.run("viewer", "status", job.id).stdout
+    page = site.gateway.request("GET", "/", site.tokens["viewer"])
+    assert page.status == 200 and b"fit withheld" in page.body
+
+
+def test_the_note_of_withheld_anomalies_comes_whether_or_not_there_are_any(site):
+    on = {"cluster": site.of("analyst")}
+    result = elastic_cp.fit("dataset:taps", 2, modes=TAP_MODES, until="2025-03-16", **on)
+    period = {"since": "2025-03-17", "until": "2025-03-23"}
+    with pytest.warns(elastic_cp.CellsLeftOut, match="labels that the result lacks are withheld"):
+        elastic_cp.anomalies(result, "dataset:taps", ["station"], **period, **on)
+
+
+@pytest.mark.xfail(strict=True, raises=Forbidden, reason="a name beats the long column at any size")
+def test_a_short_column_of_passengers_is_not_taken_for_the_riders(site):
+    rows = week(0).rename_columns({"card": "account"})
+    rows = rows.append_column("passengers", [[1 + at % 3 for at in range(len(rows))]])
+    modes = ["account", "station", "tapped_at", "passengers"]
+    site.cluster.dataset("parties").add(rows, modes=modes, no_key=True)
+    elastic_cp.fit("dataset:parties", 1, cluster=site.of("analyst"), modes=["station", "tapped_at:hour"])

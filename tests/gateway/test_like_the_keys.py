@@ -15,6 +15,7 @@ from tests.cli.running import TAP_MODES, with_outage
 from tests.gateway.site import COLUMNS, LONELY_STATION, week
 
 DATA = "dataset:asked"
+WITHHELD = "the anomalies of labels that the result lacks are withheld"
 
 
 @pytest.fixture(scope="module")
@@ -76,4 +77,8 @@ def test_a_token_gets_the_answers_and_notes_of_the_keys_or_is_told_what_is_withh
         (rows, told), (whole, whole_told) = answers[who, at].result(), answers["keys", at].result()
         shown = whole if who != "analyst" else [row for row in whole if LONELY_STATION not in str(row)]
         assert len(rows) == len(shown) and all(map(are_alike, rows, shown)), (who, questions[at])
-        assert told == whole_told if shown == whole else told > whole_told, (who, questions[at])
+        name, arguments = questions[at]
+        if who == "analyst" and name == "anomalies" and "station" in arguments["by"]:
+            assert told == whole_told | {WITHHELD}, "it must not tell whether there were any"
+        else:
+            assert told == whole_told if shown == whole else told > whole_told, (who, questions[at])

@@ -18,6 +18,8 @@ def test_after_a_restore_tokens_wait_for_the_operator(tmp_path, has_a_dataset):
                 cluster.dataset("taps").add(week(0)[:1000], modes=TAP_MODES, no_key=True)
             secrets = [cluster.add_token(name, "operator") for name in ("leaver", "stayer")]
         follow(2, CLUSTER=path, COPY=copy)
+        for mark in copy.glob("nodes/*/restored"):  # An earlier release's copy has none.
+            mark.rmdir()
         run("token", "revoke", "leaver", "--cluster", path)
         follow(3, CLUSTER=path, COPY=copy)
         with Gateway(path, tmp_path) as gateway:

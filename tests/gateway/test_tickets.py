@@ -6,6 +6,7 @@ import os
 import random
 import re
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pyarrow.parquet as pq
@@ -289,6 +290,25 @@ def test_attempts_of_a_question_share_no_job_and_leave_none(site, tmp_path):
         elastic_cp.score(result, "dataset:taps", cluster=site.of("operator"))
     assert len(set(seen)) == 2
     eventually(lambda: {own.job for own in site.cluster.jobs()} == before)
+
+
+def test_two_copies_of_one_attempt_leave_each_others_job_alone(site, tmp_path):
+    result = elastic_cp.fit("dataset:taps", 2, tmp_path / "r", cluster=site.cluster, modes=TAP_MODES)
+
+    def deliver(send):
+        with ThreadPoolExecutor(1) as pool:
+            copies = []
+
+            def double(event):
+                if event.status and not copies:
+                    copies.append(pool.submit(send, 1))
+
+            answer = send(1, on_event=double)
+            copies[0].result()
+        return answer
+
+    with intercepted("score", deliver):
+        elastic_cp.score(result, "dataset:taps", cluster=site.of("operator"))
 
 
 def test_a_form_sent_again_starts_another_fit_only_with_other_entries(site):

@@ -41,7 +41,8 @@ def status_line(status: Status) -> str:
         parts.append(f"place {status.queue_place}")
     if status.version is not None:
         of_rank = f" of rank {status.rank}" if len(status.ranks) > 1 else ""
-        parts.append(f"version {status.version}{of_rank}, fit {status.fit:.4f}")
+        fit = "withheld" if status.fit is None else f"{status.fit:.4f}"
+        parts.append(f"version {status.version}{of_rank}, fit {fit}")
     if status.exchanges:
         parts.append(f"{status.exchanges:.0f} exchanges")
     if status.reason and not status.ended:

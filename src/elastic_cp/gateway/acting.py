@@ -69,7 +69,7 @@ class _ActingControl(Control):
         assert self.ticket
         left = await self.ledger_registry.stub(self.ticket) if self.ticket.attempt else None
         job = await super()._create(spec, uploading=uploading)
-        if left and left.job not in ("", *submissions.so_far()):
+        if left and left.attempt < self.ticket.attempt and left.job not in ("", *submissions.so_far()):
             await self.discard(left.job)
         return job
 

@@ -115,9 +115,12 @@ def _shown_anomalies(
         for mode in by
         if mode in copy.modes and mode not in copy.summary.public and not time_of(copy, mode)
     }
+    modes = [*known]
     for name, own in groupings(copy, by, lookup).items():
         known[name] = {None, *own.of(copy.labels(own.mode), False)}
+        modes.append(own.mode)
     shown = [own for own in found if all(own.labels[name] in labels for name, labels in known.items())]
-    if len(shown) < len(found):
+    # A note that came only with such an anomaly would tell when that label's riders stayed away.
+    if len(shown) < len(found) or any(mode in copy.summary.withheld_parts for mode in modes):
         warn("the anomalies of labels that the result lacks are withheld", CellsLeftOut, 1)
     return [own for own in shown if max(own.observed, own.expected) >= HANDFUL]
