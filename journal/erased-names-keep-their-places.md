@@ -14,7 +14,7 @@ No stored form can both hide a word and compare exactly with every later path, s
 
 None of the others was measured.
 
-**How it works.** `tensor/stored/erased_names.py` has the rules. The stored files never change places. An add that lists any path with the same word, as every add of the whole folder does, works with the true paths in memory, and hides them again when it saves. Otherwise the hidden name follows the stored name before it. A new name between those two then counts as the later one, which is right for the next batch and wrong for a late one that fills a gap in the numbers.
+**How it works.** `tensor/stored/erased_names.py` has the rules. The stored files never change places. An add that lists any path with the same word, as every add of the whole folder does, works with the true paths in memory, and hides them again when it saves. Any other add, and an unload, asks the nodes for the files that match the rest of the path. If the file is gone, the hidden name follows the stored name before it. A new name that begins alike may then be earlier or later, so an add that would correct that file's rows [stops and asks](bugs/hidden-names-and-edited-files.md).
 
 Dates and numbers below 10,000 stay, but for `card=12`. In `batch=0012` the number is nobody's id, and replacing it would be the only sign that card 12 was erased.
 
@@ -22,6 +22,6 @@ Dates and numbers below 10,000 stay, but for `card=12`. In `batch=0012` the numb
 
 **Upgrade.** The digests are those of `94699a4e`, so its renamed folders get their names back in the same way. One that no add lists follows the folders that were added before it.
 
-**Cost.** An erasure tests every run of words in every stored name, and an add only those of its new names. If any path has a digest, an add also hashes the words of its listing. This was not timed.
+**Cost.** An erasure tests every run of words in every stored name, and an add only those of its new names. If any path has a digest, an add also hashes the words of its listing. One that does not name their folders lists the files that match. This was not timed.
 
 **Tests.** `tests/tensor/test_erased_names.py`, `tests/cli/test_known_files.py`, `tests/cli/test_folders_of_riders.py` and `tests/upgrade/test_renamed_folders.py`.

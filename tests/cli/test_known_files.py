@@ -2,6 +2,7 @@
 
 import gzip
 import shutil
+from contextlib import suppress
 from datetime import timedelta
 
 import pyarrow as pa
@@ -153,15 +154,69 @@ def test_a_correction_of_a_later_date_needs_no_word_once_its_batch_is_archived(a
     assert add(write(tmp_path / f"batch=2/fixes-{day(1)}.csv", voided(taps(0)[:50]))) == 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hidden name sorts before all unseen ones")
-def test_a_late_file_does_not_beat_a_name_that_an_erasure_has_hidden(add, dataset, tmp_path):
-    add(write(tmp_path / "taps-120000.csv", voided(numbered(0, 700_000)[:50]) + numbered(1, 700_000)))
+@pytest.mark.parametrize("name", ["taps-{}.csv", "run [1]={}/a.csv"])
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_late_file_does_not_beat_a_name_that_an_erasure_has_hidden(
+    add, dataset, tmp_path, name, is_archived
+):
+    rows = numbered(0, 700_000)
+    add(first := write(tmp_path / name.format(120000), voided(rows[:50]) + numbered(1, 700_000)))
     dataset.erase({"card": ["120000"]})
-    assert add(write(tmp_path / "taps-060000.csv", numbered(0, 700_000))) == 50
+    late = write(tmp_path / name.format("060000"), rows)
+    if not is_archived:
+        assert add(late) == 50
+        return
+    first.unlink()
+    with pytest.raises(InputError, match=r"cannot tell which sorts later.*--allow-overlap"):
+        add(late, order="name")
+    assert add(write(tmp_path / name.format(130000), rows[:10]), allow_overlap=True) == 40
+    assert add(write(tmp_path / name.format(140000), rows[10:20])) == 30
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the nodes are asked for the hidden path")
 def test_a_sound_week_can_be_unloaded_though_an_erasure_has_hidden_its_files_name(add, dataset, tmp_path):
-    add(write(tmp_path / "late-700007.csv", numbered(0, 700_000) + numbered(7, 700_000)))
-    dataset.erase({"card": ["700007"]})
+    add(path := write(tmp_path / "late-700007.csv", numbered(0, 700_000) + numbered(7, 700_000)))
+    rows = dataset.erase({"card": ["700007"]}).rows
+    path.rename(aside := tmp_path / "aside.csv")
+    with pytest.raises(InputError, match=r"no node finds .*late-\*\.csv"):
+        dataset.unload(day(0))
+    aside.rename(path)
     dataset.unload(day(0))
+    assert dataset.add(tmp_path).rows == rows
+
+
+@pytest.mark.parametrize(
+    ("cells", "erased"), [({"fare": None}, "station"), ({"time": None}, "card"), ({"fare": "staff"}, "card")]
+)
+def test_a_trimmed_file_is_known_beside_an_erased_row_that_was_incomplete(dataset, tmp_path, cells, erased):
+    rows = [*taps(0), taps(1)[0] | {"card": "gone", "station": "gone"} | cells]
+    write(tmp_path / "0.parquet", rows)
+    write(tmp_path / "1.parquet", changed(rows[:50], time=lambda own: own + timedelta(1)))
+    words = {"order": "added", "reverts": True, "drop_incomplete": True, "where": "fare!=staff"}
+    dataset.add(
+        tmp_path, modes=STORED, key=KEY, **(words | {"where": None} if None in cells.values() else words)
+    )
+    dataset.erase({"card": [rider := rows[60]["card"]]})
+    dataset.erase({erased: ["gone"]})
+    write(tmp_path / "0.parquet", [row for row in rows if row["card"] != rider])
+    assert dataset.add(tmp_path).files_added == 0
+
+
+@pytest.mark.parametrize(
+    "fare", ["a longer one", pytest.param("x", marks=pytest.mark.xfail(strict=True, reason="no hash tells"))]
+)
+def test_a_second_correction_is_not_passed_over_where_reverts_count(add, dataset, tmp_path, fare):
+    add(write(tmp_path / "taps.csv", rows := taps(0)), order="added", reverts=True)
+    dataset.erase({"card": ["nobody"]})
+    add(write(tmp_path / "fixes.csv", voided(rows[:50])))
+    with pytest.raises(InputError, match="in a file with another name"):
+        add(write(tmp_path / "taps.csv", changed(rows[:50], fare=lambda _: fare) + rows[50:]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first late name passes for a later one")
+def test_a_second_late_file_does_not_beat_a_hidden_name_whose_file_is_gone(add, dataset, tmp_path):
+    add(first := write(tmp_path / "taps-120000.csv", voided(taps(0)[:50]) + taps(2)))
+    dataset.erase({"card": ["120000"]})
+    first.unlink()
+    add(write(tmp_path / "taps-060000.csv", taps(1)))
+    with suppress(InputError):
+        assert add(write(tmp_path / "taps-070000.csv", taps(0))) == 50

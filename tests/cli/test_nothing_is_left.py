@@ -150,5 +150,10 @@ def test_what_must_be_gone_is_nowhere(tmp_path, seed):
         history.require_gone([label.encode() for label in history.erased])
         salt = history.dataset._record().salt
         assert places_of([salt], tmp_path / "cluster")
+        if seed:  # A plain deletion keeps the salt, and no row.
+            visitor = [f"ONCE-{7 * history.weeks - 1:02}-X".encode()]
+            assert places_of(visitor, tmp_path / "cluster")
+            history.dataset.delete()
+            history.require_gone(visitor)
         history.dataset.delete(forget_erasures=True)
         history.require_gone([salt])

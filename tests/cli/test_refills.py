@@ -118,6 +118,17 @@ def test_a_short_export_ends_no_unload(dataset, tmp_path, cover):
     assert dataset.add(tmp_path).rows == whole
 
 
+def test_erased_rows_of_another_day_make_up_for_no_missing_ones(dataset, tmp_path):
+    main = taps(0) + changed(taps(1, 2, "gone"), card=lambda _: "gone") + taps(1)
+    write(tmp_path / "1.csv", main + taps(7))
+    write(tmp_path / "2-late.csv", taps(0, 2, "late"))
+    dataset.add(tmp_path, modes=STORED, key=KEY)
+    whole = dataset.erase({"card": ["gone"]}).rows
+    dataset.unload(day(0))
+    dataset.add(write(tmp_path / "3-export.csv", main))
+    assert dataset.add(tmp_path).rows == whole
+
+
 def test_a_refill_that_is_repeated_ends_no_unload(dataset, tmp_path):
     paths = [write(tmp_path / f"{number}.csv", taps(number)) for number in (0, 1, 2, 7, 8)]
     dataset.add(tmp_path, modes=STORED, no_key=True)

@@ -94,7 +94,7 @@ async def of(view: View, change: Change, claimed: DatasetRecord, listing: add_st
     dropped_days.planned(dataset, change, view.spec.options, schemas.as_stored(columns))  # It may refuse.
     if not (own.inputs or view.spec.options.dated_by):
         dropped_days.check_before_writing(dataset, change)
-    await unload_guard.refuse_a_loss(view, dataset, own.kept, own.notes.added)
+    await unload_guard.refuse_a_loss(view, dataset, own.kept, own.notes)
     if change.unloads:
         own.dataset = await unload_guard.without_missing(view, dataset)
     return own

@@ -2,6 +2,7 @@
 
 import itertools
 import secrets
+from collections import Counter
 from collections.abc import Sequence
 from datetime import date
 from typing import NamedTuple
@@ -69,7 +70,7 @@ async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
         await new_rows.judge(intent, inputs, new, written.plan, written.replies)
         files = [*notes.added, *written.added]
         await file_order.refuse_doubts(view, dataset, inputs, files, len(notes.added), outcome)
-    erased = sum(own.erased for own in written.counts) if inputs else 0
+    erased = sum((Counter(own.erased_by_day) for own in written.counts if inputs), Counter[int]())
     new = files_read_again.without_refilled(new, dataset.rows_by_day, erased, intent.refilled_week)
 
     view.writer.enter("save")

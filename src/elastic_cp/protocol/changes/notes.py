@@ -59,7 +59,7 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
         return self.is_table or self.is_by_add
 
     def name(self, number: int) -> str:
-        return f"input {number + 1} (a table)" if self.is_table else self.path
+        return f"input {number + 1} (a table)" if self.is_table else erased_names.pattern(self.path)
 
 
 class _FormerAdded(msgspec.Struct, frozen=True, array_like=True):

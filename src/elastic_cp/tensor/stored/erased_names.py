@@ -3,10 +3,12 @@
 Rules:
 - A salted digest replaces each run of words that is an erased label. An add that lists the same words gets
   them back while it runs, and so knows the files and their exact order.
-- A name with a digest begins with a *stand-in*, by which it sorts directly after the name before it.
+- A name with a digest begins with a *stand-in*, by which it sorts directly after the name before it. Only the
+  words tell the place of a later name that begins alike, so they are sought in the file's folder.
 - Dates and short numbers count days and batches. They name a rider only in a folder such as `card=12`.
 """
 
+import glob
 import hashlib
 import re
 from collections import defaultdict
@@ -70,6 +72,23 @@ def renamed(paths: Iterable[str], change: Change) -> dict[str, str]:
                 new[folder + name] = new[folder] + stand_in + own
             folder += name
     return new
+
+
+def pattern(path: str) -> str:
+    """A glob that finds the file, whichever words are hidden."""
+    parts = _between_digests(path)
+    return "*".join(map(glob.escape, parts)) if len(parts) > 1 else path
+
+
+def may_precede(path: str, hidden: str, stored: Iterable[str]) -> bool:
+    """Whether a path that follows the stand-in could come before the words. Any stored one between tells."""
+    start, *rest = _between_digests(hidden)
+    between = (own for own in stored if hidden < own <= path and not DIGEST.search(own))
+    return bool(rest) and hidden < path and path.startswith(start) and not any(between)
+
+
+def _between_digests(path: str) -> list[str]:
+    return DIGEST.split("/".join(_STAND_IN.sub("", name) for name in path.split("/")))
 
 
 def _runs(name: str) -> set[str]:

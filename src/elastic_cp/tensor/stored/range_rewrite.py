@@ -179,6 +179,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     """The gain in rows that are void or have no date, before any are dropped or erased."""
     refiled: int
     """Stored rows that were booked to their days afresh."""
+    erased_by_day: dict[int, int] = {}
 
 
 class NewRows(NamedTuple):
@@ -272,7 +273,8 @@ class Rewriter:
             for index, column in enumerate(self._columns)
             if column.role == "label" and column.name in self._erased
         }
-        self._erased_rows = self._passed_over = self._dropped_from = self._undated = self._refiled = 0
+        self._erased_days = Counter[int]()
+        self._passed_over = self._dropped_from = self._undated = self._refiled = 0
         self._counted_cancelled = Counter[int]()
         self._buckets = (
             own for bucket in (new.buckets if new else ()) for own in giants.in_ranges(bucket, pool)
@@ -430,7 +432,7 @@ class Rewriter:
         return Counts(
             dict(by_day),
             matcher.superseded,
-            self._erased_rows,
+            self._erased_days.total(),
             matcher.equals(),
             sorted((*pair, rows) for pair, rows in matcher.equal_to_stored.items()),
             dict(matcher.sampled),
@@ -443,6 +445,7 @@ class Rewriter:
             sorted(self._doubted.items()),
             self._undated,
             self._refiled,
+            dict(self._erased_days),
         )
 
     def _end(self, week: int, high: int) -> Ended:
@@ -763,7 +766,10 @@ class Rewriter:
 
     def _sifted(self, rows: Rows) -> Rows:
         def erased(is_kept: Array | int) -> Rows:
-            self._erased_rows += self._count(rows.only(np.logical_not(is_kept)), -1).size
+            gone = self._count(rows.only(np.logical_not(is_kept)), -1)
+            self._erased_days.update(
+                tallied(self._days[each(gone.columns[self._dated] if self._dated else 0, gone.size)])
+            )
             return rows.only(is_kept)
 
         if self._dated and (first := self._plan.first_day) is not None and (self._days < first).any():

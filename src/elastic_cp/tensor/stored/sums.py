@@ -94,7 +94,7 @@ def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterato
     """With the rows' fates. `schema` has the dataset's columns, in their order."""
     names = [mode.source.lower() for mode in schema.modes]
     erased = {names.index(name.lower()): Erased(own, absent.salt) for name, own in absent.erased.items()}
-    in_key = {column.source.lower() for column in schema.key}
+    in_key = {column.source.lower(): at for at, column in enumerate(schema.key)}
     for batch in batches:
         is_kept = np.zeros(batch.rows_read, np.bool_)
         is_kept[slice(len(batch.values)) if batch.kept_at is None else batch.kept_at] = True
@@ -109,20 +109,34 @@ def _hashed(batches: Iterable[Batch], schema: Schema, absent: Absent) -> Iterato
                 days = batch.seconds[schema.modes[absent.dated_by].name] // (QUARTERS_A_DAY * QUARTER_S)
                 fates[kept_at[np.isin(week_of(days), absent.unloaded_weeks)]] = Fate.UNLOADED
                 fates[kept_at[days < absent.first_day]] = Fate.ABSENT
-            for at, own in erased.items():
-                erased_at = kept_at[own.among(Labels.from_arrow(decoded(batch.labels[at])))]
-                fates[erased_at] = Fate.ABSENT
-                counts[erased_at] &= names[at] not in in_key
             cells = [
                 as_arrow(batch.seconds[mode.name].astype(np.int64)) if mode.time_part else batch.labels[at]
                 for at, mode in enumerate(schema.modes)
             ]
             cells += (own.filter(as_arrow(is_kept)) for own in batch.keys)
             rows[is_kept] = _hashes(cells, batch.values)
+        for at, own in erased.items():
+            for places, labels in _cells(batch, is_kept, at, in_key.get(names[at])):
+                erased_at = places[own.among(Labels.from_arrow(decoded(labels)))]
+                fates[erased_at] = Fate.ABSENT
+                counts[erased_at] &= names[at] not in in_key
         keys, counts = (keys, counts) if in_key else (rows, fates == Fate.STORED)
         yield (
             Hashed(rows[counts], keys[counts], None if batch.order is None else batch.order[counts]),
             fates[counts],
+        )
+
+
+def _cells(batch: Batch, is_kept: Array, mode: int, in_key: int | None) -> Iterator[tuple[Array, pa.Array]]:
+    """A column's labels in the rows that an add would store, with their places among the hashed rows."""
+    if in_key is not None and len(is_kept):
+        yield np.arange(len(is_kept)), batch.keys[in_key]  # So has a row that only supersedes others.
+    if len(batch.values):
+        yield np.flatnonzero(is_kept), batch.labels[mode]
+    if batch.keys and batch.incomplete and batch.incomplete.stored and len(at := batch.incomplete.at):
+        yield (
+            at if batch.keyed_at is None else batch.keyed_at.searchsorted(at),
+            batch.incomplete.stored.labels[mode],
         )
 
 

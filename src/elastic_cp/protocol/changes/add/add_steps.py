@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes.add import files_read_again, identity, row_identity
+from elastic_cp.protocol.changes.add import file_order, files_read_again, identity, row_identity
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.changes.verdicts import spellings
 from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized
@@ -91,6 +91,7 @@ async def _write_plan(
     empty = {own.file.path for own in sources if not (own.file.rows or (options.columns and own.file.size))}
     moves = (path for pair in (view.spec.change.moved if view.spec.change else ()) for path in pair)
     hidden, paths = notes.added, [*(own.file.path for own in sources), *moves]
+    paths += await file_order.beside_hidden(view, notes, sources)
     notes = await view.going_through(sources, partial(notes.revealed, paths, dataset.salt))
     emptied = await identity.trimmed_to_nothing(
         view, dataset, notes, [s for s in sources if s.file.path in empty]

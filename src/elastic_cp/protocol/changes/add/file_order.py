@@ -7,12 +7,14 @@ Rules:
 - So is one with a row that may have lost where no hash was kept, until the user decides. A row that moves a
   tap into a dropped day is a correction, unless something suggests that it is old.
 - Until an order is said, so is an add in which a stored file has another name by which other rows count.
+- So is any add whose rows would count only because an erasure has hidden the name of a file that is gone.
 """
 
 import posixpath
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence, Set
 from datetime import date
+from itertools import filterfalse, islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,11 +25,12 @@ from elastic_cp.protocol.changes.add import file_checks
 from elastic_cp.protocol.changes.add.paths import feed_of, is_late, named_by
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
-from elastic_cp.protocol.core.records import Inputs
+from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.input.columns.agreement import without_format
-from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.source import BY_ADD, InputOptions
+from elastic_cp.tensor.stored import erased_names
 from elastic_cp.tensor.stored.contests import TABLE_RANK, Outcome, Unhashed
 
 MOST_NOTED_RIVALS = 32
@@ -159,6 +162,32 @@ def _question_of_days(files: Sequence[Added], doubted: Iterable[tuple[int, ...]]
     )
 
 
+async def beside_hidden(view: View, notes: Notes, sources: Sequence[Source]) -> list[str]:
+    """The paths that may have the erased words of stored ones which the add does not name."""
+    if not (notes.erased and sources and view.spec.options.key) or view.spec.options.order == BY_ADD:
+        return []
+
+    def sought() -> list[str]:
+        hidden = {
+            erased_names.pattern(own.path) for own in notes.added if erased_names.DIGEST.search(own.path)
+        }
+        return list(filterfalse(named_by(view.spec.inputs), hidden))
+
+    return list(await file_checks.find(view, [(sources[0], await view.cluster.host.threads.compute(sought))]))
+
+
+def _refuse_hidden_places(files: Sequence[Added], stored: int, outcome: Outcome) -> None:
+    for loser, winner, rows in outcome.corrected:
+        old, new, places = files[loser], files[winner], (own.place for own in islice(files, stored))
+        is_by_name = loser < stored <= winner and not (old.is_table or new.follows_earlier)
+        if is_by_name and erased_names.may_precede(new.place, old.place, places):
+            raise InputError(
+                f"{new.path} would change {rows:,} rows of {old.name(loser)}, whose name has an erased "
+                "label, so the dataset cannot tell which sorts later. Nothing was added. Name that file in "
+                "this add too; or say --allow-overlap if the new rows count"
+            )
+
+
 async def refuse_doubts(
     view: View, dataset: DatasetRecord, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
 ) -> None:
@@ -166,6 +195,8 @@ async def refuse_doubts(
     if (options := view.spec.options).order is None:
         gone = await _gone_rivals(view, inputs, files, stored, outcome)
         await view.cluster.host.threads.compute(lambda: _refuse_other_names(files, stored, outcome, gone))
+    if not (options.allow_overlap or options.order_column):
+        await view.cluster.host.threads.compute(lambda: _refuse_hidden_places(files, stored, outcome))
     if not options.allow_overlap and (doubted := _doubted(files, outcome)):
         raise _question_of_days(files, doubted, dataset.unhashed_before)
     for at, rows in () if options.allow_overlap else sorted(outcome.reverted, key=lambda own: -own[1]):

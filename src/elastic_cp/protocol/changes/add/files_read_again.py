@@ -218,22 +218,17 @@ def after(
 
 
 def without_refilled(
-    dataset: DatasetRecord, earlier: Mapping[int, int], erased: int, said: int | None
+    dataset: DatasetRecord, earlier: Mapping[int, int], erased: Mapping[int, int], said: int | None
 ) -> DatasetRecord:
     """A week that has come back from a new export no longer waits for its old files.
 
-    The days had the `earlier` rows before the add, which may be late ones. So many of its rows were of
-    `erased` labels. Only exact counts tell, since any surplus could stand for rows that are missing.
+    By day, it had the `earlier` rows before the add, which may be late ones, and the add has left out the
+    `erased`. Only exact counts tell, since any surplus could stand for rows that are missing.
     """
-    back, now = {said}, dataset.rows_by_day
-    for week, late in product({int(week_of(day)) for day in dataset.unloaded_rows}, ({}, earlier)):
-        lacking = [
-            rows - now.get(day, 0) + late.get(day, 0)
-            for day, rows in dataset.unloaded_rows.items()
-            if week_of(day) == week
-        ]
-        if min(lacking) >= 0 and sum(lacking) in (0, erased):
-            back.add(week)
+    back, now, then = {said}, dataset.rows_by_day, dataset.unloaded_rows
+    for late, gone in product(({}, earlier), ({}, erased)):
+        differ = (day for day in then if then[day] != now.get(day, 0) - late.get(day, 0) + gone.get(day, 0))
+        back |= {int(week_of(day)) for day in then} - {int(week_of(day)) for day in differ}
     return replace(
         dataset,
         unloaded={week: own for week, own in dataset.unloaded.items() if week not in back},

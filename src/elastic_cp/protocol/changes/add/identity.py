@@ -80,8 +80,13 @@ async def of_files(
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
     may_be_new = options.order == BY_ADD and not dataset.reverts
     compared = {at: own for at, own in changed.items() if not (may_be_new and notes.added[at].is_corrected)}
-    for at in sorted(changed.keys() - await _only_trimmed(view, dataset, notes, compared, listing.named)):
-        if options.order != BY_ADD:
+    trimmed = await _only_trimmed(view, dataset, notes, compared, listing.named)
+    for at, source in sorted(changed.items()):
+        # Where reverts count no hashes are kept, and a file that has not shrunk may have corrected its rows.
+        is_doubted = notes.added[at].is_corrected and source.file.size >= notes.added[at].file.size
+        if at in trimmed and not (options.order == BY_ADD and is_doubted):
+            continue
+        if options.order != BY_ADD or at in trimmed:
             raise InputError(
                 f"{changed[at].file.path} has changed since it was added to dataset {dataset.name}, and "
                 "nothing was added. Leave it out or put it back, and send new or corrected rows in a file "

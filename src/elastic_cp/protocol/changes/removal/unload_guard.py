@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
 from elastic_cp.protocol.core.peers import ask
@@ -18,22 +18,25 @@ from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import Scrub
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.tensor.stored.columns import week_of
+from elastic_cp.tensor.stored.erased_names import pattern
 
 LONGEST_SCRUB_S = 3600.0
 
 
-async def refuse_a_loss(
-    view: View, dataset: DatasetRecord, kept: DatasetRecord, added: Sequence[Added]
-) -> None:
+async def refuse_a_loss(view: View, dataset: DatasetRecord, kept: DatasetRecord, notes: Notes) -> None:
     """`kept` is what the change leaves. A sound week may go only if the nodes find its input files."""
     if kept is dataset:
         return
     gone = sorted(set(dataset.tile_files).difference(kept.tile_files), key=lambda own: own.file.name)
-    needed = {at: added[at] for at in kept.unloaded[int(week_of(gone[0].first_day))]}
-    finding = FindFiles(tuple(own.path for own in needed.values() if not own.is_table))
+    needed = kept.unloaded[int(week_of(gone[0].first_day))]
+    stored = (notes.added[at] for at in needed)
+    finding = FindFiles(tuple(sorted({pattern(own.path) for own in stored if not own.is_table})))
     replies = await view.each((nodes[0] for nodes in placement.by_machine(view.members)), lambda _: finding)
     found = {(file.path, file.fingerprint) for files in replies.values() for file in files}
-    absent = [own.name(at) for at, own in needed.items() if (own.path, own.file.fingerprint) not in found]
+    added = (await view.cluster.host.threads.compute(lambda: notes.revealed(dict(found), dataset.salt))).added
+    absent = [
+        added[at].name(at) for at in needed if (added[at].path, added[at].file.fingerprint) not in found
+    ]
     lost = [own for own in dataset.lost_files if own.monday == gone[0].monday]
     if absent and await _are_sound(view, [*gone, *lost]):
         raise InputError(
