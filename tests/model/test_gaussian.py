@@ -2,7 +2,9 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from elastic_cp.model import doubts
 from elastic_cp.model.control import controller
 from elastic_cp.model.exchange import Plan, Rule, Verdict
 from elastic_cp.model.problem import Settings
@@ -181,3 +183,31 @@ def test_rows_that_were_rebuilt_after_a_loss_still_get_their_last_refit(loss):
     factors[0] = refit_private(job.problem, replica, factors, lambda: False)
     last = Plan(barrier=True, refit=True, final=True, progress_estimate=False)
     assert replica.train(last, factors, lambda: False)[1].entries == job.problem.totals.nnz
+
+
+def like_patterns(rows, noise):
+    """The factors and the table. Every pattern is a level, give or take a tenth."""
+    random = np.random.default_rng(0)
+    factors = [rows, *(1 + 0.1 * random.normal(size=(size, 3)) for size in (30, 20))]
+    return factors, full(factors) + noise * random.normal(size=(len(rows), 30, 20))
+
+
+def test_a_block_of_quiet_slices_does_not_make_a_sound_fit_degenerate():
+    random = np.random.default_rng(0)
+    _, data = like_patterns(random.normal(size=(200, 3)) * (random.random((200, 1)) < 0.5), 0.1)
+    job = Job(partitioned(data, (64, 1, 1)), Settings(rank=3, loss="gaussian"), searchers=1).run()
+    assert job.verdict is Verdict.CONVERGED
+
+
+@pytest.mark.parametrize(
+    ("shape", "fixed", "may_cancel"),
+    [((9, 8, 7), (1,), True), ((9, 8, 7), (1, 2), False), ((9, 8), (), False)],
+)
+def test_least_squares_and_matrices_always_have_an_optimum(shape, fixed, may_cancel):
+    problem = partitioned(np.ones(shape), (1,) * len(shape)).problem(Settings(rank=2, loss="gaussian"))
+    assert doubts.may_be_degenerate(replace(problem, fixed=fixed)) == may_cancel
+
+
+def test_components_may_cancel_in_a_fit_that_explains_most_of_the_squares():
+    """As those of real trips do from a rank of about 12 on, which rest all the same."""
+    assert doubts.is_degenerate((100.0, 0.3, 1.0)) and not doubts.is_degenerate((100.0, 0.75, 1.0))

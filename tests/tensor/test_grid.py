@@ -140,3 +140,12 @@ def test_sharding_agrees_with_the_grid(counts):
 )
 def test_nodes_share_a_block_only_where_replicas_would_outweigh_it(sizes, rows, nodes_by_host, loss, threads):
     assert threads_for(sizes, rows, nodes_by_host, Settings(rank=32, loss=loss)) == threads
+
+
+def test_a_table_of_few_cells_keeps_its_slices_whole_beside_a_hub():
+    """Its passes are short on any grid, and its patterns are often too faint for split slices."""
+    pieces = shuffled((12, 7, 3), 4, 50_000)
+    for piece in pieces:
+        piece[0][::2] = 5
+    surveyed, schema = survey_of(pieces)
+    assert choose_grid(surveyed, 3_000_000, schema, 8, None, "hash").counts == (8, 1, 1)

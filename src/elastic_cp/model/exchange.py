@@ -116,6 +116,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Whether such periods converge where synchronous passes do, so that a smaller step gains nothing."""
     doubt: str = ""
     """Of a last refit: why a stationary point is no convergence, if the block knows a reason."""
+    squares: tuple[float, ...] = (0.0, 0.0, 0.0)
+    """Of a last refit whose components may cancel: `doubts.squares_of`."""
     finite: bool = True
     """False if a proposal holds a NaN or an infinity."""
     progress_estimate: ProgressEstimate | None = None

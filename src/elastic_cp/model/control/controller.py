@@ -42,7 +42,7 @@ from elastic_cp.model.control.periods import Periods
 from elastic_cp.model.control.quorum import QUORUM_OF_WORK, Quorum
 from elastic_cp.model.control.stationarity import SHORT_FIT, History, Stationarity, Trend
 from elastic_cp.model.control.tally import Tally
-from elastic_cp.model.doubts import OVERFLOWED, SPLIT, UNCONFIRMED
+from elastic_cp.model.doubts import DEGENERATE, OVERFLOWED, SPLIT, UNCONFIRMED, is_degenerate
 from elastic_cp.model.exchange import Decision, Plan, Rule, Verdict
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.problem import Problem
@@ -245,8 +245,8 @@ class Controller:
         if done.closes:
             self.plan = self._timed(self._last_plan(), now)
             return Decision(rule=rule, plan=self.plan)
-        if tally.doubt:
-            self._running.doubt, self._memory.converged = tally.doubt, False
+        if tally.doubt or is_degenerate(tally.squares):
+            self._running.doubt, self._memory.converged = tally.doubt or DEGENERATE, False
         is_out_of_time = self._is_out_of_time(tally, now)
         self._running.stopping |= is_out_of_time
         if done.final and done.progress_estimate:

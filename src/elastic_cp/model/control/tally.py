@@ -41,6 +41,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     restarted: int = 0
     """The entries of the blocks whose new workers gave their first estimate. The change lacks their gain."""
     unsure: float = 0.0
+    squares: tuple[float, ...] = (0.0, 0.0, 0.0)
 
     def before(self, turn: int | None) -> ProgressEstimate | None:
         """The part of the change that is of turns before this one, or the tally's own."""
@@ -68,6 +69,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             add_progress_estimates(term.before(turn) for term in terms),
             sum(term.restarted for term in terms),
             sum(term.unsure for term in terms),
+            tuple(map(sum, zip(*(term.squares for term in terms), strict=True))),
         )
 
 
@@ -110,6 +112,7 @@ class Tallier:
             report.turn,
             restarted=whole * is_first,
             unsure=report.unsure,
+            squares=report.squares,
         )
 
 

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array, Block
-from elastic_cp.model.doubts import DEGENERATE, SPLIT, is_degenerate
+from elastic_cp.model.doubts import SPLIT, may_be_degenerate, squares_of
 from elastic_cp.model.exchange import Plan, ProgressEstimate, Proposal, Report, Score
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.paging.paged import mapped, pieces_of
@@ -158,22 +158,19 @@ class GeneralReplica:
             for p in proposals
             if p and p.share is not None
         )
+        is_split = isinstance(self._steps, IllConditionedSteps) and not self._private
+        may_cancel = plan.final and finite and may_be_degenerate(self._problem)
         return proposals, Report(
             seconds=budget.seconds,
             entries=budget.done,
             passes=budget.passes or plan.passes,
             stride=min(budget.passes, 1) * plan.caution,
             precise=precise,
-            doubt=self._doubt(factors) if plan.final and finite else "",
+            doubt=SPLIT if plan.final and is_split else "",
+            squares=squares_of(factors, self._block.values) if may_cancel else (0.0, 0.0, 0.0),
             finite=finite,
             progress_estimate=progress_estimate,
         )
-
-    def _doubt(self, factors: list[Array]) -> str:
-        if isinstance(self._steps, IllConditionedSteps) and not self._private:
-            return SPLIT
-        may_cancel = self._loss.signed and not self._problem.settings.ridge
-        return DEGENERATE if may_cancel and is_degenerate(factors, self._block.values) else ""
 
     def _progress_estimates_in_passing(self, plan: Plan) -> bool:
         """A period of one whole pass refits every slice anyway.

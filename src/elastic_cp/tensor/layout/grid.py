@@ -30,6 +30,8 @@ TOLERATED_OVERLOAD = 3.0
 """The busiest block's rows over the mean, past which it pays to share the long mode's rows."""
 SMALL_BLOCK_ROWS = 250_000
 """A block this small is never overloaded: a pass over it takes less time than an exchange."""
+FEW_CELLS_ROWS = 64 * SMALL_BLOCK_ROWS
+"""The same if the whole tensor has no more cells than that, so that the rows cost only their loading."""
 PRIVATE_ROWS_WORTH = 4.0
 """How many times more rows a grid may exchange if it keeps the long mode private, which converges faster."""
 WHOLE_SLICES_WORTH, FEW_SLICES = 4, 4096
@@ -248,7 +250,8 @@ def _cheapest_counts(
         by_mode = dict(zip(splittable, factors, strict=True))
         counts = tuple(by_mode.get(mode, 1) for mode in range(len(sizes)))
         overloads[counts] = overload(counts)
-    small = SMALL_BLOCK_ROWS * blocks / max(total_rows, 1)
+    small_rows = FEW_CELLS_ROWS if math.prod(sizes) <= SMALL_BLOCK_ROWS else SMALL_BLOCK_ROWS
+    small = small_rows * blocks / max(total_rows, 1)
     limit = max(TOLERATED_OVERLOAD, small, 1.25 * min(overloads.values()))
     balanced = [counts for counts in overloads if overloads[counts] <= limit]
     private = tuple(blocks if mode == slice_mode else 1 for mode in range(len(sizes)))
