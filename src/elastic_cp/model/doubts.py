@@ -20,7 +20,7 @@ UNCONFIRMED = (
 )
 OVERFLOWED = "the model's rates overflowed, and training could not bring them back"
 DEGENERATE = (
-    "components grow and cancel each other, so the fit has no optimum to rest at; lower --rank or add --ridge"
+    "components grow and cancel each other, so the fit may rest too early; lower --rank or add --ridge"
 )
 MOST_CANCELLING = 10.0
 """The components' squares over the model's. See journal/squares-on-wide-tensors.md."""
