@@ -1,6 +1,6 @@
 # A dataset that was begun again had its erased riders
 
-Status: fixed. A fit of the plain files still has them.
+Status: fixed. A fit of the plain files that starts from no result still has them.
 Cases: K29, K69
 
 **Found by** a model-run reading of the manual of `94699a4e`.
@@ -13,6 +13,8 @@ Cases: K29, K69
 
 **What it costs.** The two aims conflict. After a plain deletion, whoever has the ledger and a disk can still test whether an id was erased, as they could before it. `dataset delete --forget-erasures` deletes as `94699a4e` did, also afterwards, and D4 says so. The test that looks for the salt after a deletion now gives that option.
 
+**Files that follow a dataset.** A warm start on files from a result that lacks erased rows had those riders again. It is now refused until `--leave-out` names them, or is given empty. Filtering the files by the dataset's digests was rejected, since such a fit may run on another cluster. It is not refused if the dataset had no row of an erased rider by then.
+
 **Not built.** An add that goes on without its notes, with digests from the receipts. It would know none of its files, nor their order.
 
-**Tests.** `tests/cli/test_beginning_again.py`. The simulator's deletions forget the erasures.
+**Tests.** `tests/cli/test_beginning_again.py`. In the simulator's seeds from 50,000,000 on, a deletion may keep the erasures, and an add may refill.

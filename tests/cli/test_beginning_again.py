@@ -2,8 +2,8 @@
 
 import pytest
 
-from elastic_cp import Cluster, InputError
-from tests.cli.dataset_support import KEY, STORED, taps, write
+from elastic_cp import Cluster, InputError, fit
+from tests.cli.dataset_support import FITTED, KEY, STORED, taps, write
 from tests.cli.running import run
 from tests.cli.test_dataset_order import dataset  # noqa: F401
 from tests.cluster.waiting import eventually
@@ -59,3 +59,15 @@ def test_erasures_outlast_the_notes_or_the_add_says_that_they_are_lost(tmp_path,
                 assert dataset.add(path, modes=STORED, key=KEY).rows == left(3)
         finally:
             cluster.down()
+
+
+def test_files_that_follow_a_dataset_with_erasures_need_a_word(cluster, dataset, tmp_path):
+    dataset.add(path := write(tmp_path / "a.csv", ROWS), modes=STORED, key=KEY)
+    dataset.erase(erased := {"card": CARDS[:1]})
+    earlier = fit(dataset, 1, tmp_path / "earlier", cluster=cluster, modes=FITTED)
+    with pytest.raises(InputError, match=rf"dataset {dataset.name}, .* --leave-out ''"):
+        fit(path, warm_start=earlier, cluster=cluster)
+    assert fit(path, warm_start=earlier, cluster=cluster, leave_out=erased).summary.total == left(1)
+    write(path, [row for row in ROWS if row["card"] != CARDS[0]])
+    words = "--warm-start", earlier.path, "--out", tmp_path / "next", "--cluster", cluster.config.path
+    run("fit", path, "--leave-out", "", *words)

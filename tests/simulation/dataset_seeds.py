@@ -17,6 +17,8 @@ FILTERED = range(3 * 10**8, 3 * 10**8 + 10**6)
 """In these seeds of each kind the dataset has a filter, so that it and its jobs have files of lists."""
 REFRESHING = range(2 * 10**8, 2 * 10**8 + 10**6)
 """In these, most adds are refreshes."""
+RETURNING = range(5 * 10**7, 5 * 10**7 + 10**6)
+"""In these, drops are taken back, and a deleted dataset leaves its erasures to the next."""
 POINTS = [
     *[("swap", "datasets/")] * 6,
     *[("write", "dataset-")] * 4,
@@ -52,6 +54,7 @@ def make_world(seed, log=None):
     world.taps = Taps(
         world, world.random("feed").randrange(feeds.FEEDS), has_filter=seed % seeds.ZONED_FROM in FILTERED
     )
+    world.taps.checker.keeps_erasures = seed % seeds.ZONED_FROM in RETURNING
     if seed % 2:
         world.limits.append((rebalancer, "CALM_S", 0.0))
     return world
@@ -94,7 +97,11 @@ def _steps(world, draw):
         return feeds.FIRST_DAY.date() + timedelta(draw.randrange(within))
 
     kinds = {"add": 7, "again": 1, "bad": 1, "drop": 2, "erase": 3, "fit": 4, "delete": 0.4}
-    for kind in ["add", *draw.choices(list(kinds), list(kinds.values()), k=draw.randint(3, 9))]:
+    first = ["add"]
+    if world.seed % seeds.ZONED_FROM in RETURNING:
+        first += draw.choice((["add", "drop", "refill"], ["erase", "delete", "add"]))
+        kinds |= {"refill": 3, "delete": 2}
+    for kind in [*first, *draw.choices(list(kinds), list(kinds.values()), k=draw.randint(3, 9))]:
         world.note(f"USER: {kind}")
         if kind in ("add", "again", "bad"):
             nights = min(nights + (kind == "add") * draw.randint(1, 2), len(paths))
@@ -105,6 +112,8 @@ def _steps(world, draw):
                 yield taps.refresh(given, since, until, upload=draw.random() < 0.2, keep=draw.random() < 0.3)
             else:
                 yield taps.add(given, upload=draw.random() < 0.2)
+        elif kind == "refill":
+            yield taps.add(paths[:nights], refill=day(nights))
         elif kind == "drop":
             yield taps.drop(day(2 * nights))
         elif kind == "erase":
@@ -114,7 +123,7 @@ def _steps(world, draw):
             window = draw.choice(({}, {"since": since}, {"since": since, "until": since + timedelta(nights)}))
             yield taps.fit(None if world.has_tiny_jobs else draw.choice(seeds.GRIDS), **window)
         else:
-            yield delete_dataset(world.control, NAME)
+            yield delete_dataset(world.control, NAME, keeps_erasures=taps.checker.keeps_erasures)
 
 
 async def _user(world, draw, steps, stormy_s, after_s):

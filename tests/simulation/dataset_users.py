@@ -58,8 +58,9 @@ class Taps:
     def record(self):
         return self._world.datasets.records.get(NAME)
 
-    async def add(self, paths, *, upload=False):
-        return await self._submit(*self._add(paths, upload))
+    async def add(self, paths, *, upload=False, refill=None):
+        *given, change = self._add(paths, upload)
+        return await self._submit(*given, replace(change, refills=refill))
 
     async def refresh(self, paths, since, until=None, *, upload=False, keep=False):
         paths, options, uploads, change = self._add(paths, upload)
@@ -102,7 +103,7 @@ class Taps:
             await users.eventually(world, self._unfinished)
         if rest.lost(world, world.datasets.kept()) and self.record.schema:
             world.counts["outcome: every copy of a dataset's file is gone"] += 1
-            await delete_dataset(world.control, NAME)
+            await delete_dataset(world.control, NAME, keeps_erasures=self.checker.keeps_erasures)
         await self._delete_jobs()
         await users.eventually(world, lambda _: self._unsettled() or rest.litter(world))
         self.check_stored_rows()

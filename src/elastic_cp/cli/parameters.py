@@ -205,7 +205,7 @@ class ReadingFlags(Flags):
             if values.get(name) is not None:
                 values[name] = values[name].split(",")
         if self.leave_out:
-            values["leave_out"] = files_by_mode("--leave-out", self.leave_out)
+            values["leave_out"] = files_by_mode("--leave-out", [own for own in self.leave_out if own])
         if self.lookup:
             values["lookup"] = files_by_mode("--lookup", self.lookup)
         for name in ("shape", "grid"):

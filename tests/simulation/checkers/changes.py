@@ -16,6 +16,15 @@ class Contents:
     files: frozenset = frozenset()
     before: date = date.min
     erased: frozenset = frozenset()
+    lacking: frozenset = frozenset()
+    """After a drop was taken back: the files that no add has named since, each with its first kept day."""
+
+    def undropped(self, first):
+        if not (first and first < self.before):
+            return self
+        lacking = dict.fromkeys(self.files, self.before)
+        lacking |= {path: max(day, self.before) for path, day in self.lacking}
+        return dataclasses.replace(self, before=first, lacking=frozenset(lacking.items()))
 
     def after(self, feed, files=(), before=None, erased=()):
         new = sorted(set(files) - self.files)
@@ -23,8 +32,15 @@ class Contents:
         if feed.has_key:
             rows = {(each[2].rider, each[2].transaction): each for each in sorted(rows)}.values()
         before, erased = max(self.before, before or date.min), self.erased | set(erased)
-        kept = (each for each in rows if each[2].time.date() >= before and each[2].rider not in erased)
-        return Contents(tuple(sorted(kept)), self.files | set(new), before, erased)
+        lacking = {path: day for path, day in self.lacking if path not in files and day > before}
+        kept = (
+            (path, line, row)
+            for path, line, row in rows
+            if row.time.date() >= lacking.get(path, before) and row.rider not in erased
+        )
+        return Contents(
+            tuple(sorted(kept)), self.files | set(new), before, erased, frozenset(lacking.items())
+        )
 
     def serves(self, day):
         return any(row.time.date() == day and row.time.hour >= 12 for *_, row in self.rows)
@@ -51,6 +67,8 @@ class ChangeChecker:
         """By job: the contents that it has last been held against."""
         self._confirmed = set()
         self._purged_in = 0
+        self.keeps_erasures = self._has_erasures = False
+        """Whether the users' deletions must, and whether the latest version has any."""
 
     def __call__(self, happening):
         if happening.what == "swap" and happening.name == f"datasets/{self._name}":
@@ -84,13 +102,19 @@ class ChangeChecker:
         if (spec := self._change_of(job)).change.clears:
             return contents
         erased = [*self.erasures.get(spec.settings.seed, ()), *(self._hidden if spec.inputs else ())]
-        return contents.after(self._feed, spec.inputs, spec.change.before, erased)
+        return contents.undropped(spec.change.refills).after(
+            self._feed, spec.inputs, spec.change.before, erased
+        )
 
     def _wrote_dataset(self, record):
         complain = self._world.complain
         if record.version == len(self.versions):
             self._files.append(set(version_files(record)))
-            self.versions.append(self._committed(record) if record.schema else Contents())
+            left = Contents(erased=self.versions[-1].erased if record.erased_in else frozenset())
+            if not (record.schema or left.erased) and self.keeps_erasures and self._has_erasures:
+                complain(f"D4: version {record.version} has forgotten the erasures")
+            self.versions.append(self._committed(record) if record.schema else left)
+            self._has_erasures = bool(record.erased_in)
         days = Counter((row.time.date() - date(1970, 1, 1)).days for *_, row in self.versions[-1].rows)
         if record.rows_by_day != days:
             complain(

@@ -81,6 +81,16 @@ def require_lists(result: ResultFolder, options: InputOptions) -> None:
         )
 
 
+def refuse_after_erasures(earlier: ResultFolder) -> None:
+    """Of a fit of files. Only the dataset can tell who was erased."""
+    if (dataset := earlier.summary.dataset) and dataset.erased_rows.rows:
+        raise InputError(
+            f"{earlier.location} is of dataset {dataset.name}, which leaves out erased riders, and files may "
+            f"still have them. Fit dataset:{dataset.name}, or name them with --leave-out MODE=FILE; or say "
+            "--leave-out '' if the files have none"
+        )
+
+
 def is_compared_though_long(mode: str, size: int, public: Collection[str]) -> bool:
     """Without riders the stations or the hours may be the longest mode, and must still be compared."""
     return size <= MOST_DATES and is_kept_though_long(mode, public)
