@@ -38,6 +38,7 @@ A block's counts are exact only after whole passes. So each block says how many 
 - **That rounding is 1e-7,** as in the first large fit. Nearly equal terms all round the same way, and at rank 1 they are equal. That also showed [a real error](bugs/a-small-mode-was-rounded-beside-a-large-one.md) of 2%.
 - **That unsure counts have the block's total.** They may stem from a start of any scale: one stopped fit had 4.6 times the counts astray.
 - **That it is then enough to look for missing counts.** With the fixes taken out, core-3 once ended with 3% of its counts misplaced. We blamed a loose bound, and had it counted. But the logged bounds were small. More likely the busy block had returned first, so that counts were only spare. Blocks now report their spare counts too, and both sides are checked.
+- **That the simulator's counting model conserves counts too.** The inheritance's check failed a simulated fit under frequent kills. One survivor had not exchanged yet and so held no counts. An heir took over its column, which it then claimed as well. A real fit's first step waits for every block, so this cannot happen there. The check is now among the `Numerics`, and runs only with the real model.
 - **That the private rows can weigh a column's error.** A dead component's column is near zero, and its private rows are vast.
 
 ## With the fixes taken out

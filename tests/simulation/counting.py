@@ -78,6 +78,7 @@ def numerics(witness, spend):
         held_out=held_out,
         gain_afresh=gain_afresh,
         check_final=lambda *_: None,
+        require_no_deficit=lambda *_: None,  # A block has no counts here until its first exchange.
     )
 
 

@@ -16,7 +16,7 @@ from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.protocol.nodes.membership import Membership
 from elastic_cp.protocol.storage import store
 from elastic_cp.protocol.storage.store import Store
-from elastic_cp.protocol.train import inheritance, live_center
+from elastic_cp.protocol.train import live_center
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.owner import Owner, by_mode
 from elastic_cp.protocol.train.relay import Relay
@@ -267,8 +267,6 @@ def test_a_save_before_the_lost_private_rows_are_refitted(plant):
 
 
 def test_shards_that_are_resumed_from_different_steps(plant):
-    plant(inheritance, "require_no_deficit")(lambda *_: None)  # Or the nodes would notice first.
-
     @plant(live_center, "_sources")
     def one_from_the_slowest(sources, view, shards, alike):
         holders = [

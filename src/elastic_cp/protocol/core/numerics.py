@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from elastic_cp.model.block import Array, Block
+from elastic_cp.model.checks import require_no_deficit
 from elastic_cp.model.control.controller import Controller, check_final
 from elastic_cp.model.exchange import Baseline, Proposal, Rule
 from elastic_cp.model.prediction.held_out import HoldingOut, gain_afresh, held_out
@@ -32,6 +33,7 @@ class Numerics:
     ]
     gain_afresh: Callable[[Problem, int, Block, Baseline, bool, Callable[[], bool], bool], HeldOut]
     check_final: Callable[[Problem, bytes, Array], None]
+    require_no_deficit: Callable[[Array, float, str], None]
 
 
 GENERALIZED_CP = Numerics(
@@ -47,4 +49,5 @@ GENERALIZED_CP = Numerics(
     held_out,
     gain_afresh,
     check_final,
+    require_no_deficit,
 )

@@ -16,7 +16,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.model.checks import require_no_deficit
 from elastic_cp.model.exchange import Counts
 from elastic_cp.model.problem import Problem
 from elastic_cp.model.subsets import Subsets, moved
@@ -186,7 +185,9 @@ async def get_lost_counts(session: Session, request: GetLostCounts, layers: Laye
         else:
             center = np.concatenate([rows[mode] for rows in shards if mode in rows])
         counts = center * request.mass - others.get(mode, 0)
-        require_no_deficit(counts, request.mass.sum(), "what the center holds of lost blocks")
+        session.numerics.require_no_deficit(
+            counts, request.mass.sum(), "what the center holds of lost blocks"
+        )
         return np.asarray(np.maximum(counts, 0), np.float32)
 
     return await session.threads.quick(lambda: {mode: lost(mode) for mode in sorted(set().union(*shards))})
