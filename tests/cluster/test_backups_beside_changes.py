@@ -76,8 +76,8 @@ def test_a_restore_has_a_whole_confirmed_version(tmp_path, ledgers):
             assert job.status().dataset_version is None
             dataset.reopen()
             summary = job.finish(tmp_path / "out").summary
-    assert state.restored_in == state.version >= 1
     due = versions[state.version]
+    assert state.restored_in == state.version - (not due.erased) >= 1
     if not due.erased:  # The later backups know of the erasure, so the last change has repeated it.
         due = versions[state.version - 1].after(feed, (), None, riders)
     assert summary.total == sum(row.count for *_, row in due.rows) > 0

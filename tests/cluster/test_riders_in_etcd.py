@@ -9,6 +9,7 @@ import pytest
 
 from elastic_cp import Cluster, InputError, fit
 from elastic_cp.protocol.access.windows import with_lists
+from elastic_cp.protocol.core import registry
 from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.source import Filter
 from tests.cli.searching import places_of
@@ -54,7 +55,7 @@ def ever_written(folder):
 
 def unpacked(data):
     """SQLite cuts a long value into pages. Its first is read as far as it goes."""
-    for found in re.finditer(b"[\x01-\x05]\x78\x01", data):
+    for found in re.finditer(b"[\x01-%c]\x78\x01" % registry.FORMAT, data):
         stream, whole = zlib.decompressobj(), b""
         with contextlib.suppress(zlib.error):
             for at in range(found.start() + 1, len(data), 64):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.access.shard_renderer import Render
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
-from elastic_cp.protocol.load import shuffle_steps
+from elastic_cp.protocol.load import checks, shuffle_steps
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.node import Node
 from elastic_cp.protocol.storage.messages import Located, Put
@@ -98,6 +98,14 @@ class EmptyChunks(KeptChunks):
 
     def __init__(self, host):
         Drafts.keep = lambda drafts, split: drafts.kept.append(split._replace(chunks={}))
+        super().__init__(host)
+
+
+class UncheckedEmptyChunks(EmptyChunks):
+    """The load does not check itself, so that the partial tensor reaches the record."""
+
+    def __init__(self, host):
+        checks._checked = lambda *_: {}
         super().__init__(host)
 
 

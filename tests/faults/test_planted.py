@@ -53,11 +53,21 @@ def test_a_planted_bug_in_the_recovery_is_caught(tmp_path, bug, rule):
     assert rule in played.findings.broken
 
 
-@pytest.mark.parametrize("node", ["KeptChunks", "EmptyChunks"])
+@pytest.mark.parametrize("node", ["KeptChunks", "UncheckedEmptyChunks"])
 def test_kept_chunks_fill_a_lost_block_and_those_without_their_rows_are_caught(tmp_path, node):
     options = {"entry": planted_node.ENTRY, "environment": {"FAULTS_PLANT": node}}
-    with scenario(tmp_path, 4, planted=node == "EmptyChunks", **options) as played:
+    with scenario(tmp_path, 4, planted=node != "KeptChunks", **options) as played:
         played.bed.set_trap("Build", "kill")
         played.finish(played.submit())
     assert "kill at Build" in played.findings.faults
-    assert ("a partial tensor is never fitted" in played.findings.broken) == (node == "EmptyChunks")
+    assert ("a partial tensor is never fitted" in played.findings.broken) == (node != "KeptChunks")
+
+
+def test_chunks_without_their_rows_are_loaded_again_after_the_jobs_own_check(tmp_path):
+    options = {"entry": planted_node.ENTRY, "environment": {"FAULTS_PLANT": "EmptyChunks"}}
+    with scenario(tmp_path, 4, **options) as played:
+        played.bed.set_trap("Build", "kill")
+        played.finish(job := played.submit())
+        events = [event.text for event in played.clients.cluster.job(job).logs()]
+    assert "kill at Build" in played.findings.faults
+    assert "stalled: FailedCheck" in events

@@ -642,8 +642,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         history = (*self.history[-LONGEST_HISTORY + 1 :], line)
         return msgspec.structs.replace(self, manifests=(*self.manifests, saved), history=history)
 
-    def with_event(self, event: Event) -> "JobRecord":
-        events = (*self.events[-MOST_EVENTS + 1 :], event)
+    def with_event(self, *added: Event) -> "JobRecord":
+        """Drops the files of quotes that no event refers to, so give a change's events in one call."""
+        events = (*self.events, *added)[-MOST_EVENTS:]
         quoted = {each.quote[0] for each in events if each.quote}
         quotes = tuple(folder for folder in self.quotes if folder.path in quoted)
         return msgspec.structs.replace(self, events=events, quotes=quotes)

@@ -5,7 +5,6 @@ while its coordinator keeps the layout and the states to itself, and saves neith
 If the leader is lost meanwhile, the next one finds a job that has only just begun.
 """
 
-import functools
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -57,8 +56,7 @@ class Deferral:
         for change, events, tokens in self._deferred:
             tokens.add(token)
             if tokens.isdisjoint(record.writes):
-                changed = replace(change(record), events=record.events)
-                record = functools.reduce(JobRecord.with_event, events, changed)
+                record = replace(change(record), events=record.events).with_event(*events)
         return record
 
     def clear(self) -> list[Event]:
