@@ -220,3 +220,13 @@ def test_a_second_late_file_does_not_beat_a_hidden_name_whose_file_is_gone(add, 
     add(write(tmp_path / "taps-060000.csv", taps(1)))
     with suppress(InputError):
         assert add(write(tmp_path / "taps-070000.csv", taps(0))) == 50
+
+
+def test_a_trimmed_file_whose_corrected_rows_were_dropped_is_no_new_one(add, dataset, tmp_path):
+    write(tmp_path / "0.csv", rows := taps(0) + taps(1))
+    write(tmp_path / "1.csv", changed(rows[:5], time=lambda own: own + timedelta(1)))
+    add(tmp_path, order="added")
+    dataset.drop(day(1))
+    left = dataset.erase({"card": [gone := rows[-1]["card"]]}).rows
+    write(tmp_path / "0.csv", [row for row in rows if row["card"] != gone])
+    assert (dataset.add(tmp_path).files_added, dataset.show().rows) == (0, left)

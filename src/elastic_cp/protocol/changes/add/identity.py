@@ -5,7 +5,7 @@ Rules:
   skipped wherever it lies, and keeps its place in the order.
 - Other bytes at a stored file's path are that file if they have just its stored rows after an erasure. They
   are a new one if that file is found elsewhere, or with `--order added`. Otherwise they are refused.
-  With that order, a file that was corrected may correct again, so only its rows' hashes can tell.
+  With that order, a corrected file that has not shrunk may correct again. Without hashes it is refused.
 - A second copy beside the first is a file of its own only on the user's word, and where that would matter.
 - A table from memory is one input. It is in only if all its parts are.
 """
@@ -17,7 +17,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes.add import changed_files, file_checks, file_order
+from elastic_cp.protocol.changes.add import changed_files, file_checks, file_order, files_read_again
 from elastic_cp.protocol.changes.add.paths import moved
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
@@ -78,15 +78,13 @@ async def of_files(
         copies = await compute(lambda: listing.copies(digests, unpacked, read))
     own_files = await _files_of_their_own(view, dataset, listing, copies)
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
-    may_be_new = options.order == BY_ADD and not dataset.reverts
-    compared = {at: own for at, own in changed.items() if not (may_be_new and notes.added[at].is_corrected)}
-    trimmed = await _only_trimmed(view, dataset, notes, compared, listing.named)
+    trimmed = await _only_trimmed(view, dataset, notes, changed, listing.named)
     for at, source in sorted(changed.items()):
-        # Where reverts count no hashes are kept, and a file that has not shrunk may have corrected its rows.
-        is_doubted = notes.added[at].is_corrected and source.file.size >= notes.added[at].file.size
-        if at in trimmed and not (options.order == BY_ADD and is_doubted):
+        may_correct = options.order == BY_ADD and notes.added[at].is_corrected
+        if at in trimmed and not (may_correct and source.file.size >= notes.added[at].file.size):
             continue
-        if options.order != BY_ADD or at in trimmed:
+        is_in_doubt = at in trimmed and (dataset.reverts or at in files_read_again.incomplete(dataset, notes))
+        if options.order != BY_ADD or is_in_doubt:
             raise InputError(
                 f"{changed[at].file.path} has changed since it was added to dataset {dataset.name}, and "
                 "nothing was added. Leave it out or put it back, and send new or corrected rows in a file "
