@@ -11,4 +11,9 @@ Cases: K17, K18, K23
 | A day whose file is missing is fitted if over a tenth of a usual day's rows came late (K18). | By its rows, such a day is a holiday or a strike. A higher share would refuse those, and it already refuses some rainy Sundays of bike trips. A manifest tells the two apart. |
 | Old files under the mount point of a read-only share are fitted while it is not mounted, unless it has a marker (K23). | The machines then list what a sound share would. Refusing a share that cannot be stamped until it has a marker would end it, as it does for local folders, but would stop every such cluster at its upgrade. |
 
+**A second reading** looked for a fix of the last two that refuses no ordinary input, and found none. Nothing was built.
+
+- The missing day's test has one table in which a Wednesday has a fifth of its rows. A holiday gives the same bytes. Only daily deliveries hold more evidence, since all of the day's rows then lie in a later day's file. But a holiday Monday in a weekly file looks so too, and [partitions by date hide it](../nearly-empty-dates.md#sparing-a-date-whose-rows-are-not-all-late).
+- In the share's test, no machine has ever seen the share mounted, and nothing can be written to it. All that they can list is what a sound read-only folder of those files would give. So the user must say one thing more, and `--marker` is that word.
+
 **Tests.** Each is expected to fail: the last tests of `tests/upgrade/test_readers_of_datasets.py`, `tests/cli/test_nearly_empty_dates.py` and `tests/listing/test_false_declarations.py`.

@@ -2,6 +2,7 @@
 
 from datetime import datetime, timedelta
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
@@ -123,3 +124,12 @@ def test_what_a_warm_start_is_told_comes_first(cluster, tmp_path):
     assert result.weights.sum() == pytest.approx(9, rel=1e-3)
     with pytest.raises(InputError, match="counts its indices from 0"):
         fit(path, warm_start=earlier, cluster=cluster, first_index=0, fix=["mode2"])
+
+
+def test_a_record_array_has_the_labels_of_a_tns_file_as_any_table_has(cluster, tmp_path):
+    result = fit(write(tmp_path / "a.tns", "1 1 1\n2 2 3\n"), 1, cluster=cluster, first_index=1)
+    cells = dict(zip(result.modes, ([1, 2], [2, 2]), strict=True))
+    records = np.rec.fromarrays(list(cells.values()), names=list(cells))
+    assert (
+        list(result.predict(records)) == list(result.predict(cells)) == pytest.approx([0.75, 2.25], rel=0.01)
+    )

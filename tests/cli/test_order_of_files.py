@@ -9,7 +9,7 @@ import pytest
 
 from elastic_cp import InputError, fit, inspect, verify
 from elastic_cp.tensor.input.columns import order
-from elastic_cp.tensor.source import InputOptions, Mode
+from elastic_cp.tensor.source import READER_EDITION, InputOptions, Mode
 from tests.cli.dataset_support import FITTED, KEY, taps, voided, write
 from tests.cli.on_nodes import verify_on_nodes
 
@@ -130,3 +130,24 @@ def test_times_of_digits_go_by_their_format(form, kind):
 def test_digits_that_may_also_begin_with_their_year_are_refused():
     with pytest.raises(InputError, match="or begin with its year"):
         later_wins(["250331230000", "250401010000"], time_format="%d%m%y%H%M%S")
+
+
+@pytest.mark.parametrize("mark", [".", " ", "'"])
+def test_its_numbers_may_have_the_mark_of_thousands(cluster, tmp_path, mark):
+    steps = 7, 999, 1000, 2000, 1_000_000
+    rows = updates(feed := tmp_path / "feed", lambda step: f"{steps[step]:,}".replace(",", mark))
+    options = {"key": KEY, "order": "updated", "thousands": mark}
+    (dataset := cluster.dataset(tmp_path.name)).add(feed, modes=["card", "fare", "time"], **options)
+    try:
+        of_dataset = fit(dataset, 1, cluster=cluster, modes=["card", "fare"])
+    finally:
+        dataset.delete()
+    of_files = fit(feed, 1, cluster=cluster, modes=FITTED, **options)
+    assert taps_by_fare(of_files) == taps_by_fare(of_dataset) == Counter(row["fare"] for row in rows)
+
+
+def test_that_mark_may_be_a_comma():
+    column = Mode(name="updated", kind="integer", label_type="auto")
+    options = InputOptions(thousands=",", reader_edition=READER_EDITION)
+    found = order.numbers(pa.array(["999", "1,000", "2,000,000"]), column, options)
+    assert found.tolist() == [999, 1000, 2_000_000]

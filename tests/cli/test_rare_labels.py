@@ -257,3 +257,13 @@ def test_riders_are_counted_under_their_other_names(cluster, tmp_path, riders):
     rows, modes = with_nights([ADDRESS], ["S"], 80).rename(columns={"card": riders}), [riders, "station"]
     text = passed_on(fit(rows, 2, cluster=cluster, modes=modes), tmp_path)
     assert ADDRESS not in text and "Mill Lane" in text
+
+
+def test_a_given_zero_is_no_rider(cluster, tmp_path):
+    cells = [(f"C{card}", station) for card in range(30) for station in ("Zoo", "Mill Lane", ADDRESS)]
+    rows = pd.DataFrame(cells, columns=["card", "station"])
+    rows["taps"] = np.where((rows.station == ADDRESS) & (rows.card != "C7"), 0, 3)
+    options = {"modes": ["card", "station"], "value": "taps", "absent": "unknown"}
+    copy = fit(rows, 1, tmp_path / "whole", cluster=cluster, **options).strip(tmp_path / "copy")
+    labels = str([labels_in(path) for path in copy.path.rglob("*.parquet")])
+    assert ADDRESS not in labels and "Mill Lane" in labels

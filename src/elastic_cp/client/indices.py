@@ -31,9 +31,8 @@ def renumbered(result: ResultFolder | None, data: Any) -> Any:
     """As `counted_as`, but any file is taken as it is written."""
     if result is None or dataset_in(data) or paths_in(data) is not None:
         return data
-    is_tensor = isinstance(data, np.ndarray | tuple | Coordinates) or any(
-        is_a(data, *own) for own in _TENSORS
-    )
+    is_tensor = isinstance(data, tuple | Coordinates) or any(is_a(data, *own) for own in _TENSORS)
+    is_tensor |= isinstance(data, np.ndarray) and not data.dtype.names  # A record array is a table.
     if not is_tensor or _start_of(result) != 1:
         return data
     table = as_table(data)

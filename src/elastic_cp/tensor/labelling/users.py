@@ -29,15 +29,19 @@ def counted_modes(schema: Schema, slice_mode: int) -> list[int]:
 
 
 def users_in(block: Block, mode: int) -> Array:
-    """uint8: for each of the mode's rows, the slices that have an entry in it, up to HANDFUL."""
+    """uint8: for each of the mode's rows, the slices that have a nonzero in it, up to HANDFUL."""
     size, column, first = block.sizes[mode], mode - (mode > block.slice_mode), 0
-    users, latest = np.zeros(size, np.uint8), np.full(size, -1)
+    users, latest = np.zeros(size + 1, np.uint8), np.full(size, -1)
+    users[size] = HANDFUL  # Given zeros go to this row, which is full.
     while size <= MOST_LABELS and first < block.starts[-1] and (users < HANDFUL).any():
         some = block.indices[first : first + _ENTRIES_AT_ONCE]
+        if not (values := block.values[first : first + _ENTRIES_AT_ONCE]).all():
+            some = some.astype(np.uint32)
+            some[values == 0, column] = size
         place = first, block.starts, int(_slices_of(block, np.array(first)))
         call("entries_count_users", some, *some.shape, some.itemsize, column, *place, HANDFUL, users, latest)
         first += _ENTRIES_AT_ONCE
-    return users
+    return users[:size]
 
 
 def has_two_times(block: Block, schema: Schema) -> bool:

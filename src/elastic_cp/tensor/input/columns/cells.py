@@ -330,17 +330,23 @@ def _parse_numbers(texts: pa.Array, decimal_comma_likely: bool) -> pa.Array:
         raise bad_cell(texts, row, "is not a number; write values like 1234.5, or say --thousands") from None
 
 
-def _ungrouped(texts: pa.Array, mark: str) -> pa.Array:
-    """The user has said which mark groups the digits, so the other one is the decimal mark."""
-    marks = r"\p{Zs}" if mark == " " else f"[{mark}]"
-    grouped = as_numpy(
-        pc.match_substring_regex(
-            texts, rf"^[-+]?[0-9]{{1,3}}({marks}[0-9]{{2,3}})*{marks}[0-9]{{3}}([.,][0-9]*)?$"
-        )
+def without_thousands(texts: pa.Array, mark: str) -> tuple[np.ndarray, pa.Array]:
+    """Which cells are numbers that the mark groups, and all without it. The other mark is the decimal one."""
+    marks = _pattern_of(mark)
+    grouped = pc.match_substring_regex(
+        texts, rf"^[-+]?[0-9]{{1,3}}({marks}[0-9]{{2,3}})*{marks}[0-9]{{3}}([.,][0-9]*)?$"
     )
-    marked = as_numpy(pc.match_substring_regex(texts, marks))
+    return as_numpy(grouped), pc.replace_substring(pc.replace_substring_regex(texts, marks, ""), ",", ".")
+
+
+def _pattern_of(mark: str) -> str:
+    return r"\p{Zs}" if mark == " " else f"[{mark}]"
+
+
+def _ungrouped(texts: pa.Array, mark: str) -> pa.Array:
+    grouped, plain = without_thousands(texts, mark)
+    marked = as_numpy(pc.match_substring_regex(texts, _pattern_of(mark)))
     refuse(texts, marked & ~grouped, f"is not a number with {mark!r} between its thousands")
-    plain = pc.replace_substring(pc.replace_substring_regex(texts, marks, ""), ",", ".")
     return _parse_numbers(plain, decimal_comma_likely=False)
 
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
+from elastic_cp.tensor import arrow_compute as pc
 from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_text
 from elastic_cp.tensor.input.columns import cells, samples, timestamps
 from elastic_cp.tensor.input.columns.time_spellings import NUMBER_FORMATS
@@ -43,7 +44,7 @@ def described(table: Table, options: InputOptions) -> Mode | None:
     mode = Mode(name=name, kind="integer", label_type="auto")
     if (sample := next(filter(len, (samples.filled(run, options) for run in runs)), None)) is None:
         return mode
-    if not _has_times(sample, options):
+    if not _has_times(_ungrouped(sample, options), options):
         return replace(mode, label_type="int64")
     shown = options.date_order or timestamps.shown_date_order(
         sample, samples.spread_rows(table, own), options
@@ -78,6 +79,7 @@ def numbers(column: pa.Array, mode: Mode, options: InputOptions) -> Array:
     if not len(rows):
         return found
     filled = decoded(column if empty is None else column.take(as_arrow(rows)))
+    filled = filled if mode.time_part else _ungrouped(filled, options)
     has_times = _has_times(filled, options) if mode.label_type == "auto" else mode.time_part
     try:
         found[rows] = (
@@ -86,6 +88,14 @@ def numbers(column: pa.Array, mode: Mode, options: InputOptions) -> Array:
     except cells.BadCell as bad:
         raise cells.BadCell(int(rows[bad.row]), str(bad)) from None
     return found
+
+
+def _ungrouped(filled: pa.Array, options: InputOptions) -> pa.Array:
+    """An earlier release's dataset goes on as it began, or its stored numbers would compare wrongly."""
+    if not (options.thousands and is_text(filled.type)) or options.spelling_edition < 9:
+        return filled
+    are_grouped, plain = cells.without_thousands(filled, options.thousands)
+    return pc.if_else(as_arrow(are_grouped), plain, filled)
 
 
 def _has_times(filled: pa.Array, options: InputOptions) -> bool:

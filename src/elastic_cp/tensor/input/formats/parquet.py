@@ -14,7 +14,7 @@ from elastic_cp.tensor.arrays import is_bytes, is_text, plain_text
 from elastic_cp.tensor.input import lakes
 from elastic_cp.tensor.input.formats import damage, parquet_deltas
 from elastic_cp.tensor.input.formats.lines import open_stored
-from elastic_cp.tensor.input.formats.parquet_chunks import Described, described
+from elastic_cp.tensor.input.formats.parquet_chunks import Described, described, has_small_pages
 from elastic_cp.tensor.input.formats.parquet_pages import ChunkReader, Declined, ask_ahead, is_simple
 from elastic_cp.tensor.input.formats.parquet_types import (
     INDEX_LEVEL,
@@ -199,15 +199,17 @@ class ParquetTable(Table):
         self, stream: pa.NativeFile, groups: range, names: Sequence[str], coded: Sequence[str], size: int
     ) -> Iterator[list[pa.Array]]:
         remote = objects.is_url(self.path)  # Then Arrow fetches the piece's columns in a few large requests.
-        file = pq.ParquetFile(
+        opened = partial(
+            pq.ParquetFile,
             stream,
             metadata=self._footer,
             read_dictionary=[self._stored_names[name] for name in coded],
-            buffer_size=0 if remote else _READ_BUFFER_BYTES,
             pre_buffer=remote,
             page_checksum_verification=True,
             coerce_int96_timestamp_unit=_INT96_UNIT,
         )
+        file = opened(buffer_size=0 if remote else _READ_BUFFER_BYTES)
+        whole = [] if remote else self._with_small_pages(stream, groups, names)
         narrow = [name for name in names if self.types[name] in (pa.int32(), pa.uint32())]
         chunks = self._described(groups, narrow) if parquet_deltas.may_be_wide(self._footer) else {}
         has_deltas = any(parquet_deltas.are_deltas(chunk) for own in chunks.values() for chunk in own)
@@ -218,10 +220,21 @@ class ParquetTable(Table):
                 if parquet_deltas.are_deltas(own[at])
             }
             stored = [self._stored_names[name] for name in names if name not in wide]
-            for batch in file.iter_batches(size, some, stored, use_threads=False):
+            apart = [name for name in stored if name in whole]
+            batches = file.iter_batches(size, some, [n for n in stored if n not in apart], use_threads=False)
+            if apart:
+                others = opened(buffer_size=0).iter_batches(size, some, apart, use_threads=False)
+                batches = _side_by_side(batches, others)
+            for batch in batches:
                 rows = batch.num_rows
                 yield [wide[name][:rows] if name in wide else self._column(batch, name) for name in names]
                 wide = {name: column[rows:] for name, column in wide.items()}
+
+    def _with_small_pages(self, stream: pa.NativeFile, groups: range, names: Sequence[str]) -> list[str]:
+        """Their stored names. Arrow would copy its buffer into a larger one for each such page."""
+        group = max(groups, key=self._rows_in)
+        chunks = self._described(range(group, group + 1), names)
+        return [self._stored_names[n] for n, (own,) in chunks.items() if has_small_pages(stream, own)]
 
     def _wide_deltas(
         self, stream: pa.NativeFile, name: str, chunk: pq.ColumnChunkMetaData, rows: int
@@ -288,6 +301,19 @@ def read_footer(stream: pa.NativeFile) -> tuple[pq.FileMetaData, pa.Schema]:
     unknown = pa.struct([("Int128, or another type that Arrow lacks", pa.binary())])
     fields = [f.with_type(unknown) if pa.types.is_fixed_size_binary(f.type) else f for f in file.schema_arrow]
     return file.metadata, pa.schema(fields, file.schema_arrow.metadata)
+
+
+def _side_by_side(
+    ones: Iterator[pa.RecordBatch], others: Iterator[pa.RecordBatch]
+) -> Iterator[pa.RecordBatch]:
+    """Arrow ends a batch of codes with its row group, and others not."""
+    one, other = next(ones, None), next(others, None)
+    while one is not None and other is not None:
+        rows = min(len(one), len(other))
+        columns = [column[:rows] for column in (*one.columns, *other.columns)]
+        yield pa.RecordBatch.from_arrays(columns, [*one.schema.names, *other.schema.names])
+        one = one[rows:] if rows < len(one) else next(ones, None)
+        other = other[rows:] if rows < len(other) else next(others, None)
 
 
 def _row_bytes(columns: Sequence[Described]) -> float:

@@ -5,6 +5,7 @@ checks and raises an error, so that looks first.
 """
 
 import io
+import re
 from typing import TypeAlias
 
 import pyarrow as pa
@@ -12,6 +13,11 @@ import pyarrow.parquet as pq
 
 Described: TypeAlias = list[pq.ColumnChunkMetaData]
 """One column's chunks, in some row groups."""
+
+_PEEKED_BYTES = 16 << 10
+"""Arrow looks so far for a page's header. With smaller pages its buffer never runs empty."""
+_DATA_PAGE = re.compile(rb"\x15[\0\6](?:\x15[\x80-\xff]{0,4}[\0-\x7f]){2,3}[\x1c\x2c\x4c\x5c]\x15")
+"""Its header in Thrift's compact protocol: its kind, two sizes, any checksum, and its details."""
 
 
 class _Hollow(io.BytesIO):
@@ -38,3 +44,12 @@ def described(footer: pq.FileMetaData, groups: range, leaves: list[int]) -> list
         chunk.physical_type == kind for own, kind in zip(columns, kinds, strict=True) for chunk in own
     )
     return columns if agree else []
+
+
+def has_small_pages(stream: pa.NativeFile, chunk: pq.ColumnChunkMetaData) -> bool:
+    """By the pages in the middle of a long chunk. The first ones may hold codes, and the rest values."""
+    middle = chunk.data_page_offset + chunk.total_compressed_size // 2
+    if chunk.total_compressed_size < 16 * _PEEKED_BYTES or not 0 < middle < stream.size():
+        return False
+    starts = [found.start() for found in _DATA_PAGE.finditer(stream.read_at(2 * _PEEKED_BYTES + 32, middle))]
+    return len(starts) > 1 and starts[-1] - starts[0] < _PEEKED_BYTES * (len(starts) - 1)
