@@ -47,6 +47,20 @@ def test_of_a_data_folder_an_operator_fits_all_though_the_client_has_a_part(site
         total(site, folder, tmp_path / "neither")
 
 
+def test_a_mirror_with_every_name_and_a_shorter_file_is_refused(site, tmp_path, monkeypatch):
+    folder, send = shutil.copytree(site.folder / "taps", tmp_path / "taps"), parcel.Parcel.__init__
+    pq.write_table(week(3)[:100], tmp_path / "short.parquet")
+
+    def half_synced(self, *own):
+        send(self, *own)
+        if self.files:
+            self.files[f"input{folder}/week-3.parquet"] = tmp_path / "short.parquet"
+
+    monkeypatch.setattr(parcel.Parcel, "__init__", half_synced)
+    with pytest.raises(InputError, match=r"week-3.parquet differs.*--no-upload"):
+        total(site, folder, tmp_path / "neither")
+
+
 def test_only_a_zone_whose_rules_differ_at_the_gateway_is_refused(site, tmp_path, monkeypatch):
     real = zones._installed
     monkeypatch.setattr(tzdata, "__version__", "2099.1")

@@ -74,6 +74,25 @@ def test_a_wait_that_is_always_cut_off_goes_on(site):
     job.delete()
 
 
+def test_a_stalled_wait_that_is_always_cut_off_ends_with_its_reason(site):
+    job, attempts = site.cluster.submit("dataset:taps", 2, modes=TAP_MODES, **ENDLESS), []
+
+    def stalling(head, client, behind):
+        if b"job.wait" not in head:
+            return pass_on(head, client, behind)
+        attempts.append(head), behind.sendall(head), aside(copy, client, behind)
+        assert len(attempts) < 30
+        for line in behind.makefile("rb"):
+            client.sendall(line)
+            if b'{"status"' in line:
+                stall = b'{"stall":"no node answers"}\n'
+                return client.sendall(b"\r\n%x\r\n%s\r\n" % (len(stall), stall))
+
+    with relay(site.gateway, stalling) as address, pytest.raises(Stalled, match="no node answers"):
+        site.of("viewer", address).job(job.id).wait(stall_timeout=1)
+    job.delete()
+
+
 def test_nginx_is_asked_not_to_hold_answers_back(site):
     assert site.call("viewer", "cluster.jobs").headers["X-Accel-Buffering"] == "no"
 

@@ -128,14 +128,20 @@ class ActingCluster(Cluster):
         )
         theirs = {own.file.path: own.file.fingerprint for own in found.sources}
         uploads = Path(self._control._uploads)
-        if not (more := sorted(theirs.keys() - names)) and not found.unknown:
+        if not theirs and not found.unknown:
             return sent
+        more = sorted(theirs.keys() - names)
         for file in local_files([str(wire.within(uploads, own[1:])) for own in sent.paths]):
-            if theirs.get(path := file.path.removeprefix(str(uploads))) != file.fingerprint:
+            path = file.path.removeprefix(str(uploads))
+            if theirs.get(path) == file.fingerprint:
+                continue
+            if more or found.unknown:
                 rest = f"have {some(more, 1)}" if more else f"may have more, on {some(found.unknown)}"
                 said = f"only this machine has this {path}, and only the cluster's machines {rest}"
                 raise InputError(f"{said}. Choose: {CHOOSE}")
-        return wire.Input(sent.paths)
+            if path in theirs:
+                raise InputError(f"{path} differs between this machine and the cluster's. Choose: {CHOOSE}")
+        return wire.Input(sent.paths) if more or found.unknown else sent
 
     def note_table(self) -> None:
         """The files that it adds to a dataset were a table in the client's memory."""

@@ -78,6 +78,7 @@ class Connection:
         failures, failing_since, fresh_starts, distrusted = 0, 0.0, 0, dict[str, str]()
         while True:
             url, has_begun, goes_on = self._urls[(turn := self._turn) % len(self._urls)], False, False
+            stall: str | None = None
             try:
                 with self._sent(url, name, call, files, patience_s) as answer:
                     while True:
@@ -89,23 +90,25 @@ class Connection:
                             return on_reply(event.reply, functools.partial(_save, url, answer))
                         if event.status:  # A job outlasts its call, unless it answers a question.
                             goes_on = not event.status.ended and wire.TICKETED.get(name) != "question"
+                            stall = event.status.reason if event.status.state == "stalled" else None
                         if event.stall and self._on_stall:
                             self._on_stall(event.stall)
+                        stall = event.stall or stall  # A repeat starts the gateway's own clock anew.
                         on_event(event)
             except _CutOff as cut:
                 if isinstance(cut, _Distrusted):
                     distrusted[url] = str(cut)
                     if distrusted.keys() == set(self._urls):
                         raise InputError(str(cut)) from None
-                fresh_starts = 0 if goes_on else fresh_starts + has_begun
+                fresh_starts = 0 if goes_on and not stall else fresh_starts + has_begun
                 if not failures or (has_begun and fresh_starts <= _MOST_FRESH_STARTS):
                     failures, failing_since = 0, time.monotonic()
                 failures, self._turn = failures + 1, turn + 1
                 call = replace(call, attempt=call.attempt + 1)
                 if failures % len(self._urls):
                     continue
-                reason = str(cut)
-                if fresh_starts > _MOST_FRESH_STARTS:
+                reason = stall or str(cut)
+                if fresh_starts > _MOST_FRESH_STARTS and not stall:
                     reason += f", and {fresh_starts} answers broke off; does a proxy limit a request's time?"
                 if time.monotonic() - failing_since >= patience_s:
                     raise Stalled(reason) from None
