@@ -10,6 +10,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [closing-the-center](closing-the-center.md) | One last exchange builds the shared rows from every block's counts | Stands |
+| [checking-a-fit-as-it-runs](checking-a-fit-as-it-runs.md) | A fit's checks of its own totals, and what they cannot see | Stands |
 | [a-search-at-half-the-cost](a-search-at-half-the-cost.md) | Smaller budgets, and wide tensors on their busiest rows | Stands |
 | [searching-short-slices](searching-short-slices.md) | The search at a low rank, where slices have few entries | Stands |
 | [touched-rows](touched-rows.md) | Blocks that hold and exchange only the rows that they touch | Stands |
@@ -78,6 +80,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [checks-of-the-tensor](checks-of-the-tensor.md) | Counts and checksums from the input to the blocks, and their cost | Stands |
+| [erased-names-keep-their-places](erased-names-keep-their-places.md) | Hiding a rider in a file's name without changing the order of files | Stands |
+| [taking-a-drop-back](taking-a-drop-back.md) | `--refill` in place of a guess from the dates of drops | Stands |
 | [the-data-path-of-a-refresh](the-data-path-of-a-refresh.md) | The add and the opening, beside their limits | Stands |
 | [the-disks-queue](the-disks-queue.md) | Why refreshes on one machine waited for their disk | Stands |
 | [opening-a-window](opening-a-window.md) | Opening stored events in half the time, and what numbered cards would add | Stands; its aim is missed |
@@ -131,6 +136,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [tickets](tickets.md) | A changing call takes effect once, however late it arrives | Stands |
+| [the-clients-http](the-clients-http.md) | Proxies, and when a client gives a call up | Stands |
 | [fewer-rounds](fewer-rounds.md) | A refresh's serial rounds on 500 machines | Stands |
 | [failures-before-the-first-step](failures-before-the-first-step.md) | Recovery during the load and the search | Stands |
 | [questions-side-by-side](questions-side-by-side.md) | Sparse cells, and shares by cells | Stands |
@@ -195,6 +202,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [riders-are-counted-at-the-load](riders-are-counted-at-the-load.md) | A job keeps the count of riders by which a gateway judges it | Stands |
+| [ten-riders-on-each-side](ten-riders-on-each-side.md) | Which labels a comparison may show | Stands |
 | [one-query-path](one-query-path.md) | Margins, `inspect` and `verify` as one query | Stands |
 | [the-end-of-a-fit](the-end-of-a-fit.md) | The last save and the export | Stands |
 | [what-was-observed](what-was-observed.md) | One record of what a result observed | Stands |
@@ -225,6 +234,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [checking-the-fixes-of-94699a4e](checking-the-fixes-of-94699a4e.md) | What model-run testers found in that release and in its fixes, and their leads | Stands |
 | [faults-on-the-fast-refresh](faults-on-the-fast-refresh.md) | A model-run check of previews, touched rows, questions and the gateway | Stands |
 | [a-first-reading-of-the-manual](a-first-reading-of-the-manual.md) | What a model that was new to the project misread | Stands |
 | [second-readings](second-readings.md) | Changed tests, read by a second model; two wrong ends of late blocks | Stands |

@@ -8,10 +8,22 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A ledger that catches up hides that it went back](a-ledger-that-catches-up-hides-its-loss.md) |  |
+| [A long or full queue fails under one fault](a-long-queue-under-faults.md) |  |
+| [A restore brought revoked tokens back to life](a-restore-revived-tokens.md) |  |
+| [An overlapping export counted twice where equal rows are usual](an-export-counted-twice-where-equal-rows-are-usual.md) |  |
+| [An erased rider leaves three traces](erased-riders-leave-traces.md) |  |
+| [After an erasure, a late file or an edited one undid corrections](hidden-names-and-edited-files.md) |  |
+| [Hours that nobody observed were falls](hours-that-nobody-observed-were-falls.md) |  |
+| [Jobs compete with the repair of a dataset's last copies](jobs-compete-with-the-repair-of-last-copies.md) |  |
+| [Labels were hidden before they were summed](labels-were-hidden-before-they-were-summed.md) |  |
+| [After `--settled-before`, old rows undid corrections unnoticed](settled-days-had-no-guard.md) |  |
+| [Sound fits were stopped](sound-fits-were-stopped.md) |  |
+| [Three kinds of input that look like sound ones](three-inputs-that-cannot-be-judged.md) |  |
+| [Holes in the fixes of tickets, counted riders and erasures](what-new-testers-found-in-the-gateways-fixes.md) |  |
 | [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
 | [A paused node once never came back](a-paused-node-never-came-back.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
-| [A gathering step can keep a guess in the center](a-gathering-step-keeps-a-guess.md) |  |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
 | [On hundreds of machines, what a wide tensor's search found killed its three holders](the-search-s-winner-killed-its-holders.md) |  |
@@ -41,6 +53,68 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A cancelled change had happened](a-cancelled-change-had-happened.md) |  |
+| [A gateway took its client's machine for its own](a-client-unlike-its-gateway.md) |  |
+| [A column named like an axis killed a node](a-column-named-like-an-axis-killed-a-node.md) |  |
+| [One `--allow-overlap` switched the guard off for later commands](a-consent-outlived-its-command.md) |  |
+| [A cut pass closed the center](a-cut-pass-closed-the-center.md) |  |
+| [A dataset and its files took different questions, or described one tensor differently](a-dataset-and-its-files-answered-differently.md) |  |
+| [A dataset that was begun again had its erased riders](a-dataset-that-was-begun-again-had-its-erased-riders.md) |  |
+| [A deferred change lost the file of its quotes](a-deferred-change-lost-its-quotes.md) |  |
+| [A file argument could name the whole result](a-file-argument-named-the-whole-result.md) |  |
+| [A filter that was given twice left out one rider](a-filter-given-twice-left-out-one-rider.md) |  |
+| [A first refresh did not give its dataset all its options](a-first-refresh-forgot-options.md) |  |
+| [A fixed mode was assigned its earlier counts](a-fixed-mode-was-assigned-its-earlier-counts.md) |  |
+| [A gateway fitted a half-synced file, and a stall never timed out behind a proxy](a-gateway-trusted-a-mirror-and-a-stall.md) |  |
+| [A gathering step can keep a guess in the center](a-gathering-step-keeps-a-guess.md) |  |
+| [A given zero counted as a rider](a-given-zero-counted-as-a-rider.md) |  |
+| [A late layer was not rescaled](a-late-layer-was-not-rescaled.md) |  |
+| [A dataset refused a filter by lookup if one cell was empty](a-lookup-refused-an-empty-cell.md) |  |
+| [One tap of 2099 kept rows without a time through every drop](a-misdated-tap-kept-rows-without-a-time.md) |  |
+| [A new client wrote through an earlier release's leader](a-new-client-wrote-through-an-old-leader.md) |  |
+| [A record array was taken for a tensor](a-record-array-was-taken-for-a-tensor.md) |  |
+| [A refresh that waited for a change kept that change waiting](a-refresh-held-the-turn-while-it-waited.md) |  |
+| [After some restores, a fit read the dataset without `dataset reopen`](a-restore-could-skip-the-wait-for-reopen.md) |  |
+| [A ledger host that was restored from a time with one voter served a second ledger](a-restored-host-elected-itself.md) |  |
+| [A reversed amount failed a check](a-reversed-amount-failed-a-check.md) |  |
+| [A small mode's counts were rounded beside a large mode](a-small-mode-was-rounded-beside-a-large-one.md) |  |
+| [A stripped copy showed one rider](a-stripped-copy-showed-one-rider.md) |  |
+| [The sum of the nodes' tables of cells had no bound, and its places wrapped](a-sum-of-counted-cells-had-no-bound.md) |  |
+| [A test held `transform` against a fit that had not come to rest](a-test-held-a-transform-against-an-unfinished-fit.md) |  |
+| [A verdict outlived the rows that had earned it](a-verdict-outlived-its-rows.md) |  |
+| [A viewer got the fit of one rider](a-viewer-got-one-riders-fit.md) |  |
+| [An analyst's answers came from the stripped copy](an-analysts-answers-came-from-the-copy.md) |  |
+| [An erasure left a rider in lookup tables and in pairs](an-erasure-left-lookups-and-pairs.md) |  |
+| [An erasure made other riders' corrections lose](an-erasure-reordered-numbered-folders.md) |  |
+| [`--order` ignored the mark of thousands](an-order-ignored-the-mark-of-thousands.md) |  |
+| [Each command chose its own periods](each-command-chose-its-own-periods.md) |  |
+| [`dataset show` said "erasure: complete" while an erasure ran](erasure-complete-while-one-ran.md) |  |
+| [An id that was wrapped for a spreadsheet became a second rider](ids-wrapped-as-formulas.md) |  |
+| [Stored files were taken for new ones, and new ones for changed ones](known-files-were-taken-for-others.md) |  |
+| [A late or repeated call changed what it never meant](late-and-repeated-calls.md) |  |
+| [Lookups and pairs skipped what plain columns get](lookups-and-pairs-skipped-the-checks-of-labels.md) |  |
+| [One odd day set the ordinary level](one-odd-day-set-the-ordinary-level.md) |  |
+| [`--order COLUMN` kept the stale row for some times](order-by-a-column-misread-times.md) |  |
+| [Ordering a tile's labels could write 7 bytes past a buffer](ordering-a-tiles-labels-could-overrun.md) |  |
+| [Ordinary events stopped a dataset's adds or fits](ordinary-events-stopped-a-dataset.md) |  |
+| [Proxies broke a gateway's calls](proxies-broke-calls.md) |  |
+| [Refusals told on which days a rider travelled](refusals-told-a-riders-days.md) |  |
+| [Under a path prefix, signing in posted the token to another application](sign-in-left-its-prefix.md) |  |
+| [Small faults of restores, scripts and later input](small-faults-of-restores-and-scripts.md) |  |
+| [Small Parquet pages took quadratic time](small-parquet-pages-took-quadratic-time.md) |  |
+| [A result's sums lost a label whose signed values cancel](sums-lost-a-label-whose-values-cancel.md) |  |
+| [An add reported some superseded rows as dropped](superseded-copies-were-reported-as-dropped.md) |  |
+| [The gateway lost notes, left refusals unrecorded, and miscounted its calls](the-gateway-lost-notes-and-refusals.md) |  |
+| [The gateway's pages froze it, hid reasons, and did not recover](the-gateways-pages.md) |  |
+| [The ledger kept names that could be a rider's](the-ledger-kept-names-that-could-be-a-riders.md) |  |
+| [The lowest versions that were allowed crashed the demo](the-lowest-versions-crashed.md) |  |
+| [The weekly script, run again in a week, deleted people's files](the-weekly-script-deleted-users-files.md) |  |
+| [Two kinds of rest passed for convergence](two-kinds-of-rest-passed-for-convergence.md) |  |
+| [Of two modes from one column of a dataset, the first had one label](two-modes-of-one-column-collapsed.md) |  |
+| [`verify` trusted what the fit had trusted](verify-trusted-what-the-fit-trusted.md) |  |
+| [An erasure overlooked jobs that had the rider, and listed some that had not](version-numbers-told-what-an-erasure-had-reached.md) |  |
+| [Holes in the fixes of refills and of known files](what-a-new-tester-found-in-the-datasets-fixes.md) |  |
+| [Thai and Iranian years were taken as Gregorian](years-of-other-calendars.md) |  |
 | [A command that was stopped while it read a Delta table could abort](a-stopped-command-could-abort.md) |  |
 | [`verify` on the nodes began again from nothing](verify-began-again-from-nothing.md) |  |
 | [An export could fail beside the migration of its job](an-export-failed-beside-the-migration.md) |  |

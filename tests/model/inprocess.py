@@ -12,7 +12,6 @@ import numpy as np
 from elastic_cp.model.block import Block
 from elastic_cp.model.control.controller import Controller, check_final
 from elastic_cp.model.control.tally import Tallier
-from elastic_cp.model.doubts import SPLIT
 from elastic_cp.model.exchange import Plan, Proposal, Report, Verdict
 from elastic_cp.model.losses import loss_named, loss_of
 from elastic_cp.model.problem import Problem, Totals
@@ -270,11 +269,14 @@ class Job:
 
     @property
     def has_rested(self):
-        """Whether it ended at rest. On split slices some fits then say STOPPED, and all others CONVERGED."""
-        is_faint = self.controller._running.doubt == SPLIT
-        if (loss_of(self.problem).log_link or is_faint) and not self.problem.has_private_slices:
-            return self.verdict is Verdict.STOPPED and self.controller._shows_convergence()
+        """Whether it ended at rest. On split slices a log link then says STOPPED, and others CONVERGED."""
+        if loss_of(self.problem).log_link and not self.problem.has_private_slices:
+            return self.has_stopped_at_rest
         return self.verdict is Verdict.CONVERGED
+
+    @property
+    def has_stopped_at_rest(self):
+        return self.verdict is Verdict.STOPPED and self.controller._shows_convergence()
 
     def run(self, most_exchanges=1000):
         while self.verdict is Verdict.CONTINUE:

@@ -42,7 +42,7 @@ def test_a_faint_table_converges_at_its_optimum(mean, contrast, settings):
 def test_a_faint_table_rests_near_its_optimum_and_is_stopped_where_blocks_share_its_slices(loss, grid):
     means, data = table(1e11, 0.005)
     job = fitted(data, grid, most_exchanges=200, rank=3, loss=loss)
-    assert job.has_rested and job.verdict is Verdict.STOPPED and job.fit() > 0.98 * fit_of(job, data, means)
+    assert job.has_stopped_at_rest and job.fit() > 0.98 * fit_of(job, data, means)
 
 
 def test_rayleigh_finds_faint_patterns_beyond_the_scale_that_the_null_model_lacks():

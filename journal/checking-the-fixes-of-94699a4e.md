@@ -1,0 +1,41 @@
+# Checking `94699a4e`, and then its fixes
+
+Every tester was a model that had not written the code, and showed each find on the real programs, with a control. Each find is recorded with its fix in [bugs/](bugs/README.md).
+The cases that the bugs' entries name, such as `gateway-1`, come from an earlier model-run test of that release.
+
+| Code | Part | Finds | What held |
+|---|---|---|---|
+| `94699a4e` | The core | 1 | A record of 14,517 reads and 284 exports under 25 faults; a record of datasets in three zones under 8 faults; 35 random warm starts |
+| `94699a4e` | Clients and connectors | 10 | |
+| `94699a4e` | The operator's tools, and datasets | 8 | |
+| Fixes | Restores and input | 9 | |
+| Fixes | Tickets and counted riders | 9 | |
+| Fixes | Refills and known files | 10 | |
+| Fixes | The checks and the closing step | 4 | No other check failed in over 620 random fits, about 95 histories of datasets, and about 90 jobs under faults |
+| Fixes | Comparisons and proxies | 9 | 108 uploads through nginx or two gateways were exact under 21 kills and pauses |
+
+**Every group of fixes came back with finds,** as [it did before](checking-the-fixes.md), and the original cases had all passed by then. Three kinds of mistake recur:
+
+- **A new rule judged ordinary data.** A holiday was told by the median of three weeks, which Christmas and New Year outvote. A night was held against other weekdays' nights. A fit's rest was judged block by block.
+  Each rule was right on the case that had asked for it.
+- **A fix was made for one reader or one path.** Only delimited files lost a spreadsheet's wrapper, and only one of two restore scripts marked its nodes.
+- **Two fixes met.** Hiding a file's name broke the unloading of a week, and keeping a deleted dataset's erasures let a late call reach the next dataset of its name.
+
+## Tests that became looser
+
+Second readers named these, and they stand: the simulator's checker of changes allows a refresh to fail for lack of room; `test_a_stripped_copy_has_one_public_mode_in_each_table` and `test_result_sums.py` allow for the labels that cover a rare one;
+`test_forgotten_hashes` allows one question. Two tests of proxies got longer waits while they were being written. The new comparison of faulted and clean fits lost its case of `poisson-log` in the last save, and a test without a fault stands in for it.
+One was put right: `has_rested` accepted `stopped` whenever the code under test reported a doubt, so it could not see a false one.
+
+## Leads that nobody has followed
+
+These were read in the code or seen once, and none has a script.
+
+- **Fits.** `tied` and `average` said "converged" with stations of about three taps at 0.68 to 1.55 times their counts. The closing step and the cut of late passes have not run on dozens of machines.
+- **Input.** An inherited `--count-rows` counts the rows of a later table of counts. `assign` with outages gave a `count` of 5,966 for 5,542 taps. `predict` gives NaN for spellings that `score` matches. A lookup by a text column of dates is refused on a dataset.
+- **Erasures.** A fit that had loaded before a backup goes on after the restore without `reopen`. A warm start that is submitted before an erasure and runs after it has the rider in `previous/`. An add that is refused after an erasure can quote the rider.
+  A dataset that is begun again forgets which labels were taken out of its filters. An id that is glued to letters, as in `card700021.csv`, is not hidden.
+- **Restores.** The script marks nodes only after `tar`, so an interrupted restore has no marks. `weekly-fit` locks a folder that is open for reading, which NFS may refuse.
+- **The gateway.** A filter that differs from a withheld label only in case is refused, which confirms the guess. A client of `94699a4e` sends no ticket with `dataset delete`. Clients and gateways of different releases fail with misleading messages.
+  One gateway that stayed up through a local cluster's restore never found the ledger again. A filter's riders under `--absent unknown` are counted without their values.
+- **Comparisons.** Without a mode of time, and with only one end named on a side, `anomalies` holds one week against four without a note. An outage of weight 0.9 that a fit passes over takes its days from all labels.
