@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 
 from elastic_cp import anomalies, changes, expected, fit, track
+from elastic_cp.errors import InputError
 from tests.cli.alike_weeks import MODES, STATIONS, Outage, at, period, week
 from tests.cli.running import run
 from tests.cli.test_changes_table import listed
@@ -254,6 +255,67 @@ def test_a_station_that_reopens_is_listed(cluster):
     taps = weeks(8)
     taps = taps[(taps.station != "Stop 03") | ~taps.time.between(at(21), at(49))]
     assert "Stop 03" in listed(changes(fit(taps, 1, modes=MODES, cluster=cluster), by="station"))
+
+
+@pytest.mark.parametrize("first", [0, 14])
+def test_a_last_night_that_is_shorter_than_the_weekends_is_counted(cluster, first):
+    taps = weeks(3)
+    taps = taps[taps.time.dt.hour >= np.where(taps.time.dt.day_of_week >= 5, 0, 4)]
+    late = [taps[:200].assign(time=at(day, 0.5)) for day in (7, 14, 21)]
+    taps = pd.concat([taps, *late])
+    options = {"modes": MODES, "day_starts": "04:00", "allow_overlap": True}
+    if first:
+        options = {"warm_start": fit(taps, 1, cluster=cluster, **options, **period(7))}
+    result = fit(taps, 1, cluster=cluster, **options, **period(first, 21 - first))
+    assert rows_of(changes(result, by="station")).after.sum() == (taps.time >= at(14, 4)).sum()
+
+
+def test_two_holidays_do_not_make_the_ordinary_day_unusual(cluster):
+    taps = weeks(4)
+    taps = taps[~(taps.time - at(0)).dt.days.isin([10, 17]) | (taps.index % 3 == 0)]
+    result = fit(taps, 1, modes=MODES, cluster=cluster)
+    assert "left out: Thu 2025-03-06" not in what_changed(result)
+    assert not listed(changes(result, by="weekday"))
+
+
+def with_half_the_singles(taps):
+    return taps[(taps.fare != "single") | (taps.index % 2 == 0)]
+
+
+@pytest.mark.parametrize("time", [["time:hour"], []])
+def test_an_hours_outage_at_one_station_hides_no_fall_of_a_fare(cluster, time):
+    outage = Outage("Stop 01", at(8, 7), at(8, 8))
+    earlier = fit(week(0), 1, modes=["card", "fare", *time], unknown=outage.listed, cluster=cluster)
+    later = with_half_the_singles(outage.taken_from(week(1)))
+    assert "single" in [own.labels["fare"] for own in anomalies(earlier, later, ["fare"])]
+    assert "single" in listed(changes(fit(later, warm_start=earlier, cluster=cluster), by="fare"))
+
+
+def test_anomalies_says_what_a_long_outage_keeps_it_from_judging(cluster):
+    outage, options = Outage("Stop 00", at(8), at(11)), {"lookup": districts(), "cluster": cluster}
+    earlier = fit(week(0), 1, modes=["card", "district", "fare", "time:hour"], **options)
+    with pytest.warns(UserWarning, match="% of the input .* not judged"):
+        assert not anomalies(earlier, outage.taken_from(week(1)), ["district"], unknown=outage.listed)
+    with pytest.raises(InputError, match=r"100\.0% of the input"):
+        anomalies(earlier, outage.taken_from(week(1)), ["fare"], unknown=outage.listed)
+
+
+def test_the_skipped_hour_is_no_anomaly_in_a_mode_of_hours(cluster):
+    seconds = np.random.default_rng(0).integers(16 * 86400, size=200_000)
+    times = at(13).tz_localize("UTC") + pd.to_timedelta(seconds, "s")
+    taps = pd.DataFrame({"station": STATIONS[seconds % 4], "time": times})
+    modes = ["station", "time:hour", "time:weekday"]
+    result = fit(taps, 1, modes=modes, timezone="Europe/London", cluster=cluster, **period(14))
+    for by in (["hour"], ["hour", "weekday"]):
+        assert not anomalies(result, taps, by, **period(21))
+
+
+def test_a_respelled_station_is_no_drift(cluster):
+    before, after = (week(n).assign(station=lambda own: own.station.str[-2:]) for n in (0, 1))
+    first = fit(before, 3, modes=MODES, cluster=cluster)
+    second = fit(after.astype({"station": int}), warm_start=first, cluster=cluster)
+    rows = track([first, second]).to_pandas()
+    assert not rows.drifted.any() and rows.similarity_station.min() > 0.95
 
 
 def with_a_busy_card(taps):

@@ -108,6 +108,7 @@ def findings(
     is_compared = is_judged[:, None] & functools.reduce(np.logical_or, parts, np.zeros(now.cells.shape, bool))
     due = first.cells * shares * is_judged[:, None]
     _name_the_unknown(now.cells * is_judged[:, None], due, is_compared, results[0])
+    _name_the_touched(now.cells * is_judged[:, None], shares == 0)
 
     weeks = np.maximum(now.weekdays, 1) if now.cells.shape[1] > 1 else np.ones(1)
     exposures = [outages.exact(shares, now) * (weeks * is_judged)[:, None]]
@@ -214,6 +215,14 @@ def _name_the_unknown(cells: Array, due: Array, is_compared: Array, result: Resu
     if not cells[is_compared].any():
         raise InputError(f"{note}; compare it with another period")
     warn(f"{note}, and is not judged; add an ordinary week with --baseline", CellsLeftOut, 4)
+
+
+def _name_the_touched(cells: Array, is_touched: Array) -> None:
+    if part := (cells * is_touched).sum() / (cells.sum() or 1):
+        note = f"{part:.1%} of the input lies in cells that an outage or a change of the clocks touched"
+        if not (cells * ~is_touched).any():
+            raise InputError(f"{note}; fit with --modes that have the outage's column or the week's hours")
+        warn(f"{note}, and is not judged", CellsLeftOut, 4)
 
 
 def _name_the_doubts(judged: Judged) -> None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import has_the_dates, numbering_of
+from elastic_cp.client.results.modes import has_the_dates, numbering_of, time_of
 from elastic_cp.client.results.observed import UNOBSERVED, folding_of, own_doubts_at
 from elastic_cp.client.results.odd_hours import ordinary_cells
 from elastic_cp.model.block import Array
@@ -40,7 +40,11 @@ def observed(
     """In the shape of the cells of `like`, the result's model. Other modes' labels weigh as they do there."""
     options, days = replace(options, unknown=margin.unknown or options.unknown), sorted(dict(margin.days))
     schema = _schema(result, options, margin.columns) if options.unknown else None
-    shares = ordinary_cells(days, {own.mode: own.texts for own in axes}, like.cells.shape, schema, options)
+    texts, hours = {own.mode: own.texts for own in axes}, None
+    for axis, places in zip(axes, np.indices([len(own.texts) for own in axes], sparse=True), strict=True):
+        if time_of(result, axis.mode) == "hour" and (own := hours_of(axis.texts, "hour")) is not None:
+            hours = np.broadcast_to(own[places] % HOURS_A_DAY, [*map(len, texts.values())]).ravel()
+    shares = ordinary_cells(days, texts, hours, like.cells.shape, schema, options)
     if schema is None:
         return shares
     parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))

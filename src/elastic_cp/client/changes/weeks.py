@@ -191,11 +191,14 @@ def worth_of(sums: Array, squares: Array) -> Array:
     return np.asarray(np.divide(squares, sums, out=np.full(sums.shape, common), where=squares * sums > 0))
 
 
+def are_apart(rates: Array, others: Array) -> Array:
+    low, high = np.minimum(rates, others), np.maximum(rates, others)
+    return np.asarray((high > UNUSUAL * low) & (high - low > 5 * np.sqrt(high + low)))
+
+
 def are_unusual(rates: Array) -> Array:
     """Where three periods or more along the first axis are not NaN: those far from their median."""
-    is_seen, median = ~np.isnan(rates), median_of(rates, 0)
-    low, high = np.minimum(rates, median), np.maximum(rates, median)
-    is_far = (high > UNUSUAL * low) & (high - low > 5 * np.sqrt(high + low))
+    is_seen, is_far = ~np.isnan(rates), are_apart(rates, median_of(rates, 0))
     return np.asarray(is_far & (is_seen & ~is_far).any(axis=0) & (is_seen.sum(axis=0) >= 3))
 
 

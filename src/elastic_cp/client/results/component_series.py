@@ -30,6 +30,7 @@ from elastic_cp.client.results.division import Patterns
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.hidden import hidden_modes
+from elastic_cp.client.results.kept_sums import respelled
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.observed import UNOBSERVED, doubts_of, own_doubts_at
 from elastic_cp.client.results.patterns import own_patterns
@@ -116,6 +117,7 @@ def _sizes(stages: Sequence[Stage]) -> list[Sizes | str]:
 
 def _against(first: ResultFolder, result: ResultFolder) -> Counted:
     later = observed_by(result)
+    later = later._replace(sums=respelled(later.sums, observed_by(first).sums))
     since, until = ends_of(result.summary, later.period) if later.period.dates else (None, None)
     return counted_against(first, later, since, until, result.summary)
 

@@ -55,7 +55,7 @@ def as_exported(sums: Sums, summary: Summary, earlier: Sums | None = None) -> Su
 
 
 def respelled(earlier: Sums, own: Sums) -> Sums:
-    """With a later period's spelling of each label that the warm start matches."""
+    """With another period's spelling of each label that the warm start matches."""
     labels, busiest = dict(earlier.labels), dict(earlier.busiest)
     for mode in (axis for axis in labels if axis in own.labels and axis not in TIME):
         old, new = labels[mode].as_text().to_list(), own.labels[mode].as_text().to_list()
@@ -200,11 +200,12 @@ def _whole_days(sums: Sums, summary: Summary) -> Sums:
         night = _on_days(sums, days == day_of(summary.slight_dates[0]))
         night = replace(night, labels=night.labels | {DAY: _days([min(whole)])})
         kept = total([kept, night])
-    lacking = np.array([own for _, own in summary.weekday_hours] or [0] * DAYS_A_WEEK)
-    lacking, hourly = lacking[weekdays_of(kept.labels[DAY].values)], {HOUR: Labels(np.arange(HOURS_A_DAY))}
+    weekdays, hourly = weekdays_of(kept.labels[DAY].values), {HOUR: Labels(np.arange(HOURS_A_DAY))}
+    lacking = np.array([own for _, own in summary.weekday_hours] or [0] * DAYS_A_WEEK)[weekdays]
     options = summary.reading()
     if options.day_starts_s and len(lacking) and (by_hour := kept.among(hourly).over(DAY, HOUR)) is not None:
-        lacking[-1] |= sum(1 << hour for hour in night_to_come(by_hour / summary.event_worth, options))
+        rows = by_hour[weekdays == weekdays[-1]] / summary.event_worth
+        lacking[-1] |= sum(1 << hour for hour in night_to_come(rows, options))
     if not lacking.any():
         return kept
     kept = kept.among(hourly)

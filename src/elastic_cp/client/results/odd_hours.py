@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Mapping, Sequence
 from datetime import date
+from statistics import median_low
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +19,9 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.sums.outages import with_passed_over
 from elastic_cp.tensor.sums.tables import DAY, HOUR, Sums, Table
+
+FEW_HOURS = 0.04
+"""Of a cell's: up to six of a week, and none of a day. An outage takes only some of their rows."""
 
 
 def clock_changes(dates: Collection[date], options: InputOptions) -> list[tuple[date, int]]:
@@ -38,31 +42,37 @@ def clock_changes(dates: Collection[date], options: InputOptions) -> list[tuple[
 def night_to_come(by_hour: Array, options: InputOptions) -> range:
     """The hours after midnight that the last service day lacks, as files of calendar days do.
 
-    `by_hour` has the rows of each whole day.
+    `by_hour` has the rows of each whole day of its weekday, since other nights may have other service.
+    An hour that has a row, or is followed by one, was observed.
     """
     night = by_hour[:, : options.day_starts_s // HOUR_S]
-    last = int(np.flatnonzero(night[-1]).max(initial=-1))
-    if len(night) < 2 or night[:-1, last + 1 :].sum(axis=1).mean() < TELLING / 2:
+    first = int(np.flatnonzero(night[-1]).max(initial=-1)) + 1
+    if len(night) < 2 or median_low(night[:-1, first:].sum(axis=1)) < TELLING / 2:
         return range(0)
-    return range(max(last, 0), math.ceil(options.day_starts_s / HOUR_S))
+    return range(first, math.ceil(options.day_starts_s / HOUR_S))
 
 
 def ordinary_cells(
     days: Sequence[int],
     axes: Mapping[str, pa.Array],
+    hours: Array | None,
     shape: Sequence[int],
     schema: Schema | None,
     options: InputOptions,
 ) -> Array:
-    """Where these days are folded into (the axes' cells, weekdays, hours): 0 for a cell with an odd hour.
+    """Where these days are folded into (the axes' cells, weekdays, hours): 0 for one with many odd hours.
 
-    That is one of a clock change, or one that an outage of a column which is no mode may have touched.
+    Those are of a clock change, or an outage of a column which is no mode may have touched them.
+    `hours` has each of the axes' cells' own, if one of them is a mode of hours.
     """
     named = [day_of(own) for own in (options.since, options.until) if own]
     days = range(min([*days, *named]), max([*days, *named]) + 1) if days or len(named) > 1 else ()
-    is_odd = np.zeros((1, DAYS_A_WEEK, HOURS_A_DAY), bool)
-    for odd, hour in clock_changes(list(map(date_of, days)), options) if shape[2] > 1 else ():
-        is_odd[:, odd.weekday(), hour] = True
+    is_odd = np.zeros((1 if hours is None else shape[0], DAYS_A_WEEK, HOURS_A_DAY), bool)
+    for odd, hour in clock_changes(list(map(date_of, days)), options):
+        if hours is not None:
+            is_odd[hours == hour, odd.weekday()] = True
+        elif shape[2] > 1:
+            is_odd[:, odd.weekday(), hour] = True
     if schema and len(matched(schema, options, passed_over=True).weights):
         times = {DAY: Labels(np.array(days)), HOUR: Labels(np.arange(HOURS_A_DAY))} if days else {}
         labels = times | {mode: Labels.from_arrow(own) for mode, own in axes.items()}
@@ -71,10 +81,10 @@ def ordinary_cells(
         for mode in axes:
             marked = marked.taken(mode, labels[mode].positions_in(marked.labels[mode]))
         if (marks := marked.tables[0].unknown) is not None:
-            is_odd = is_odd.repeat(shape[0], axis=0)
+            is_odd = is_odd.repeat(shape[0] // len(is_odd), axis=0)
             for day, own in zip(
                 days or range(DAYS_A_WEEK), marks if days else [marks] * DAYS_A_WEEK, strict=True
             ):
                 is_odd[:, weekday_of(day)] |= own.reshape(-1, shape[0]).T
     folded = tuple(at for at in (1, 2) if shape[at] == 1 or not is_odd.any())
-    return np.asarray(1.0 - is_odd.any(folded, keepdims=True))
+    return np.asarray(is_odd.mean(folded, keepdims=True) <= FEW_HOURS, float)

@@ -12,7 +12,7 @@ from elastic_cp.client.results.modes import has_the_dates, time_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, hours_of
-from elastic_cp.tensor.factor_files import LABEL
+from elastic_cp.tensor.factor_files import LABEL, matched
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.sums.tables import HOUR
 
@@ -62,7 +62,7 @@ def _patterns(
         if time:
             times *= _by_hour(*found, time) if time in _HOURS_SPANNED or HOUR in labels else 1.0
         else:
-            places = labels[mode].positions_in(label_tables.as_texts(found[0]))
+            places = matched(labels[mode], label_tables.as_texts(found[0]))
             rows[mode] = np.vstack([found[1], np.zeros(result.rank)])[places]
     times /= times.sum(axis=0).clip(1e-300)
     return Patterns(weights / weights.sum(), times.reshape(DAYS_A_WEEK, HOURS_A_DAY, -1), rows)

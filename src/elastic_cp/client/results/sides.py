@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from elastic_cp.client.changes.period import CannotTell, Counts, Period
 from elastic_cp.client.changes.variation import median_of
-from elastic_cp.client.changes.weeks import are_unusual, week_numbers
+from elastic_cp.client.changes.weeks import are_apart, are_unusual, week_numbers
 from elastic_cp.client.results.withheld import MOST_GROWTH
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of
@@ -104,14 +104,19 @@ class Sides:
         return dataclasses.replace(self, sums=replace(self.sums, tables=tables))
 
     def unusual_dates(self) -> set[date]:
-        """Those of the earlier side that stand out from their weeks and their weekdays, as holidays do."""
+        """Those of the earlier side that stand out from their weeks and their weekdays, as holidays do.
+
+        The later side's day has a vote too, since Christmas and New Year can be two of three earlier ones.
+        """
         sums, observed = (own[0] for own in self.summed(None))
         rates = np.full((self.weeks.max() + 1, DAYS_A_WEEK), np.nan)
         rates[self.weeks, self.slots] = np.where(observed, sums, np.nan)
         with np.errstate(divide="ignore", invalid="ignore"):  # Of a weekday without service.
             levels = median_of(rates[1:] / median_of(rates[1:], 0), 1)
-            is_far = are_unusual(rates[1:] / levels)[self.weeks - 1, self.slots]
-        return set(itertools.compress(self.dates, is_far & (self.weeks > 0)))
+            is_far = are_unusual(earlier := rates[1:] / levels)
+            is_seconded = is_far & ~are_apart(earlier, rates[0]) & ~np.isnan(rates[0])
+        is_far &= ~is_seconded | (is_seconded.sum(axis=0) + 1 < (~is_far & ~np.isnan(earlier)).sum(axis=0))
+        return set(itertools.compress(self.dates, is_far[self.weeks - 1, self.slots] & (self.weeks > 0)))
 
     def kept(self, table: Table, by: str | None = None) -> Kept:
         """Of a table whose first axis is that of days."""

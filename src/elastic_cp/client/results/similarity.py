@@ -8,6 +8,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import is_of_dates
 from elastic_cp.client.results.patterns import earlier_rows
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.factor_files import matched
 
 
 def cosines(labels: pa.Array, rows: Array, other_labels: pa.Array, other_rows: Array) -> Array:
@@ -19,9 +20,9 @@ def cosines(labels: pa.Array, rows: Array, other_labels: pa.Array, other_rows: A
 
 
 def places_among(labels: pa.Array, others: pa.Array) -> Array:
-    """By their texts, since the nodes keep some types as others. An absent label has -1."""
+    """As a warm start matches them, since types and spellings may differ. An absent label has -1."""
     own, theirs = (label_tables.as_texts(each) for each in (labels, others))
-    return own.positions_in(theirs)
+    return matched(own, theirs)
 
 
 def _of_length_one(rows: Array) -> Array:

@@ -55,6 +55,7 @@ def with_passed_over(
     """Marks what a fit does not: a station's outage in its district, its routes, or else in all labels.
 
     One that lasts through all weeks that may be compared takes as much from each, and marks nothing.
+    Nor does one of all labels in sums without days, of which its shortest would leave nothing.
     """
     assert options.unknown
     rows, listed = matched(schema, options, passed_over=True), options.unknown.rows()
@@ -77,6 +78,9 @@ def with_passed_over(
                 labels = joined(mode.name, known).to_arrow()
                 found = _touched(mode.source, labels, column, text_array(texts), options)
                 rows = _narrowed(rows, number, codes, *found) if found else rows
+    if DAY not in sums.labels:
+        is_narrow = np.zeros(len(rows.weights), bool)
+        rows = rows.chosen(np.any([is_narrow, *(own != WHOLE for own in rows.codes.values())], axis=0))
     return _marked(sums, rows, schema, options, ends)
 
 

@@ -121,6 +121,8 @@ def matched(schema: Schema, options: InputOptions, *, passed_over: bool = False)
     times, numbers = local_times(rows, options), np.arange(len(rows.weights))
     found = Matched(labels, codes, times, rows.weights, numbers, notes)
     found = found.chosen(is_usable & (is_passed_over == passed_over))
+    if passed_over:  # No row is left out for these, so they keep their own times.
+        return found
     (to_days, to_weeks), start_s = widening(schema, options), day_starts_s(schema, options)
     found = _on_whole_days(found, start_s) if to_days else found
     has_weeks = any(mode.time_part == "week" for mode in schema.modes)
