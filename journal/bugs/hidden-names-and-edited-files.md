@@ -15,3 +15,5 @@
 **What stays.** The question is asked only while no stored name lies between the two. So if the hidden file is gone, and a first late file that corrects nothing has been stored in the gap, a second late one after it counts as the later.
 
 **Tests.** The three in `tests/cli/test_known_files.py` whose names end with `an_erasure_has_hidden`, `hidden_its_files_name` and `that_was_incomplete`.
+
+**A leak in this fix.** A refused unload named a changed file by the words that it had just found, so the erased id was in the reason of that job. The refusal now keeps them hidden.

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A held `dataset delete` or `drop` hit the next dataset of that name, if the last one had kept its erasures. | Two fixes met. The kept erasures counted as the dataset, with the id that the next one then got. | What is left of a deleted dataset has an id of its own. | `test_a_deletion_that_was_asked_of_only_erasures_leaves_the_next_dataset_alone` |
-| With `trip_id` stored beside `card_hash`, one rider's 82 trips passed for 82 riders. | The long column was the trips'. | A column that is named for trips is not the riders', and one with `card` anywhere in its name goes first. | `test_trips_are_not_taken_for_riders` |
+| With `trip_id` stored beside `card_hash`, one rider's 82 trips passed for 82 riders. | The long column was the trips'. | A column that is named for trips is not the riders', and a card's hash or token goes first. At first any name with `card` in it did, and the next tester had `card_type` and `card_reader` counted as riders. | `test_trips_are_not_taken_for_riders` |
 | One rider's files with `--shape` passed for 400 riders. | The declared size was the count. | The dictionaries count the rows that have entries. | `test_the_unused_indices_of_a_shape_are_no_riders` |
 | A warm start handed on a `--where` on a pair with an erased rider. | Only labels and sums were split into halves. | Filters are too. | `test_a_warm_start_hands_on_no_filter_of_a_pair_with_an_erased_rider` |
 | The backup script checked only the first node's disk. | It named `nodes/0`. | It holds every id in the earlier archive against today's. | `test_a_disk_that_was_swapped_for_an_empty_one_replaces_no_backup[nodes/1]` |

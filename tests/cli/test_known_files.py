@@ -179,7 +179,10 @@ def test_a_sound_week_can_be_unloaded_though_an_erasure_has_hidden_its_files_nam
     path.rename(aside := tmp_path / "aside.csv")
     with pytest.raises(InputError, match=r"no node finds .*late-\*\.csv"):
         dataset.unload(day(0))
-    aside.rename(path)
+    write(path, numbered(0, 700_000))
+    with pytest.raises(InputError, match=r"no node finds .*late-\*\.csv"):
+        dataset.unload(day(0))
+    aside.replace(path)
     dataset.unload(day(0))
     assert dataset.add(tmp_path).rows == rows
 

@@ -17,6 +17,17 @@ def test_the_unused_indices_of_a_shape_are_no_riders(site, riders):
     assert (site.of("viewer").job(job.id).status().nnz is None) == (riders == 1)
 
 
+def test_a_column_about_cards_is_not_taken_for_the_riders(site):
+    rows = week(0).rename_columns({"card": "account"})
+    rows = pa.concat_tables([rows, *[rows.filter(pc.equal(rows["station"], LONELY_STATION))] * 100])
+    rows = rows.append_column("card_reader", [[f"G{at % 70}" for at in range(len(rows))]])
+    modes = ["account", "station", "tapped_at", "card_reader"]
+    site.cluster.dataset("readers").add(rows, modes=modes, no_key=True, equal_rows_are_usual=True)
+    options = {"modes": ["tapped_at:weekday", "tapped_at:hour"], "where": {"station": LONELY_STATION}}
+    with pytest.raises(Forbidden, match="fewer than 50 riders"):
+        elastic_cp.fit("dataset:readers", 1, cluster=site.of("analyst"), **options)
+
+
 @pytest.mark.parametrize("column", ["card_hash", "account"])
 def test_trips_are_not_taken_for_riders(site, column):
     rows = week(0).rename_columns({"card": column})

@@ -474,11 +474,13 @@ class Numerals(msgspec.Struct, frozen=True, array_like=True):
     shortest: int = 0
     longest_padded: int = 0
     idle_fractions: bool = False
-    """Some are like `4120.10`, or like `="1007"`."""
+    """Some are like `4120.10`."""
     are_apart: bool = False
     """It has a pair like `07` and `7`."""
     style: int = 0
     """One of the ways in which its hexadecimal ids, truths or times are written. styles.py numbers them."""
+    is_wrapped: bool = False
+    """Some are like `="1007"`."""
 
 
 class Seen(msgspec.Struct, frozen=True, array_like=True):

@@ -49,13 +49,14 @@ def signs_in(
         any(label[-1] == "0" for label in fractions_in(words))
         or (holds_byte(words, b",") and pc.any(pc.match_substring_regex(words, COMMA_AND_ZEROS)).as_py())
     )
-    idle = idle or (holds_byte(words, b'"') and pc.any(pc.match_substring_regex(words, WRAPPED)).as_py())
     (shortest, longest), are_apart = numeral_lengths(words), False
     if shortest < longest and not name.startswith(_OF_KEY):
         near = pc.unique(words.filter(as_arrow(as_numpy(pc.binary_length(words)) <= longest)))
         near = near.filter(pc.ascii_is_decimal(near))
         are_apart = len(pc.unique(pc.ascii_ltrim(near, "0"))) < len(near)
     numbers = [Numerals(name, shortest, longest, idle, are_apart)] if shortest or idle else []
+    if holds_byte(words, b'"') and pc.any(pc.match_substring_regex(words, WRAPPED)).as_py():
+        numbers.append(Numerals(name, is_wrapped=True))
     return frozenset([*numbers, *(Numerals(name, style=style) for style in styles_in(words, kinds))])
 
 

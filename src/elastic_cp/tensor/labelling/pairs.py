@@ -248,7 +248,8 @@ def _patterns(name: str, modes: Sequence[Mode], seen: Seen) -> tuple[str, ...]:
     patterns = styles.in_conflict({each.style for each in signs})
     are_apart = keeps_zeros_apart(modes, seen) or any(each.are_apart for each in signs)
     patterns += [_DIGITS] * (shortest < longest and not are_apart)
-    patterns += [styles.NUMBER, WRAPPED] * any(each.idle_fractions for each in signs)
+    patterns += [styles.NUMBER] * any(each.idle_fractions for each in signs)
+    patterns += ["."] * any(each.is_wrapped for each in signs)  # Any label may be the plain form.
     return tuple(sorted(set(patterns)))
 
 

@@ -6,6 +6,7 @@ Rules:
   its own name says that it numbers trips, of which one rider has many.
 """
 
+import re
 from collections.abc import Iterable
 
 from elastic_cp.tensor.labelling.shown import is_kept_though_long
@@ -15,6 +16,7 @@ from elastic_cp.tensor.source import Mode, Schema
 
 RIDERS = "card rider"
 _EVENTS = "trip journey leg ride tap boarding transaction txn event record row sequence seq"
+_PSEUDONYM = re.compile(r"[\W_]?(hash(ed)?|token|serial|digest|sha\d*|ref(erence)?)$", re.IGNORECASE)
 
 
 def are_riders(column: str) -> bool:
@@ -32,6 +34,4 @@ def riders_among(schema: Schema, long_mode: int) -> Mode | None:
     modes: Iterable[Mode] = schema.modes[long_mode], *schema.modes
     modes = [own for own in modes if not (own.time_part or own.derived_from) and may_be_riders(own.source)]
     modes = [own for own in modes if not is_among(own.source, _EVENTS)] or modes
-    return min(
-        modes, key=lambda own: (not are_riders(own.source), "card" not in own.source.lower()), default=None
-    )
+    return min(modes, key=lambda own: not are_riders(_PSEUDONYM.sub("", own.source)), default=None)

@@ -23,7 +23,7 @@ _SETS_OF_KINDS = 512
 _LONGEST_ODD_ZERO = len("-0.000000")
 COMMA_AND_ZEROS = r"^(-?[0-9]+),(?:00?|00000*)$|^(-?[0-9]{4,}),000$"
 """A whole number with a decimal comma, or a pair such as a map's cell. `1,000` is a thousand."""
-WRAPPED = r'^="([0-9]+)"$'
+WRAPPED = r'^="([^"]+)"$'
 """An export for spreadsheets writes ids so, that they keep all their digits."""
 
 

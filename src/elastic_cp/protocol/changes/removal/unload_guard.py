@@ -34,9 +34,8 @@ async def refuse_a_loss(view: View, dataset: DatasetRecord, kept: DatasetRecord,
     replies = await view.each((nodes[0] for nodes in placement.by_machine(view.members)), lambda _: finding)
     found = {(file.path, file.fingerprint) for files in replies.values() for file in files}
     added = (await view.cluster.host.threads.compute(lambda: notes.revealed(dict(found), dataset.salt))).added
-    absent = [
-        added[at].name(at) for at in needed if (added[at].path, added[at].file.fingerprint) not in found
-    ]
+    lacking = (at for at in needed if (added[at].path, added[at].file.fingerprint) not in found)
+    absent = [notes.added[at].name(at) for at in lacking]  # A refusal is kept, so its words stay hidden.
     lost = [own for own in dataset.lost_files if own.monday == gone[0].monday]
     if absent and await _are_sound(view, [*gone, *lost]):
         raise InputError(
