@@ -18,3 +18,5 @@ Cases: K29, K69
 **Not built.** An add that goes on without its notes, with digests from the receipts. It would know none of its files, nor their order.
 
 **Tests.** `tests/cli/test_beginning_again.py`. In the simulator's seeds from 50,000,000 on, a deletion may keep the erasures, and an add may refill.
+
+**A hole in the refusal of a warm start on files.** Any `--leave-out` lifted it, also the usual list of staff that the result already had. The list must now name somebody new, or be empty. Nothing can check that it names the right riders.

@@ -68,6 +68,10 @@ def test_files_that_follow_a_dataset_with_erasures_need_a_word(cluster, dataset,
     with pytest.raises(InputError, match=rf"dataset {dataset.name}, .* --leave-out ''"):
         fit(path, warm_start=earlier, cluster=cluster)
     assert fit(path, warm_start=earlier, cluster=cluster, leave_out=erased).summary.total == left(1)
+    staff = {"leave_out": {"card": CARDS[1:2]}, "cluster": cluster}
+    without_staff = fit(dataset, 1, tmp_path / "without-staff", modes=FITTED, **staff)
+    with pytest.raises(InputError, match="leaves out erased riders"):
+        fit(path, warm_start=without_staff, **staff)
     write(path, [row for row in ROWS if row["card"] != CARDS[0]])
     words = "--warm-start", earlier.path, "--out", tmp_path / "next", "--cluster", cluster.config.path
     run("fit", path, "--leave-out", "", *words)

@@ -218,8 +218,8 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         named = values.get("public") or ()
         rows = (earlier.modes, warm.rows_of(earlier, settings, assigned, named)) if earlier else None
         reading = warm.reading_as(earlier, values) if earlier else InputOptions.for_new_job(values)
-        if earlier and not (assigned or dataset_in(data) or values.get("leave_out") is not None):
-            warm.refuse_after_erasures(earlier)
+        if earlier and not (assigned or dataset_in(data) or values.get("leave_out") == {}):
+            warm.refuse_after_erasures(earlier, reading)
         if earlier and assigned:
             sayable = "multiline", "count_rows", "value", "since", "until", "closed", "unknown", "where"
             own = {name: getattr(reading, name) for name in (*sayable, "allow_overlap")}

@@ -81,9 +81,10 @@ def require_lists(result: ResultFolder, options: InputOptions) -> None:
         )
 
 
-def refuse_after_erasures(earlier: ResultFolder) -> None:
-    """Of a fit of files. Only the dataset can tell who was erased."""
-    if (dataset := earlier.summary.dataset) and dataset.erased_rows.rows:
+def refuse_after_erasures(earlier: ResultFolder, options: InputOptions) -> None:
+    """Of a fit of files that leaves out nobody new. Only the dataset can tell who was erased."""
+    is_as_before = options.leave_out == left_out.joined(earlier.summary.reading().leave_out)
+    if (dataset := earlier.summary.dataset) and dataset.erased_rows.rows and is_as_before:
         raise InputError(
             f"{earlier.location} is of dataset {dataset.name}, which leaves out erased riders, and files may "
             f"still have them. Fit dataset:{dataset.name}, or name them with --leave-out MODE=FILE; or say "
