@@ -340,3 +340,23 @@ def test_a_renamed_station_is_no_new_pattern(cluster):
     later = week(1).replace({"station": {"Stop 00": "Quay"}})
     earlier = fit(week(0), 3, modes=MODES, cluster=cluster)
     assert not fit(later, warm_start=earlier, cluster=cluster).summary.unexplained
+
+
+@pytest.mark.parametrize("periods", [[(0, 14)], [(0, 7), (7, 7)]])
+def test_an_outage_through_all_earlier_weeks_is_no_rise_when_it_ends(cluster, periods):
+    outage = Outage("Stop 00", at(0), at(14))
+    taps, modes = outage.taken_from(weeks(3)), ["card", "district", MODES[2]]
+    options = {"modes": modes, "lookup": districts(), "unknown": outage.listed}
+    for own in [*periods, (14, 7)]:
+        options = {"warm_start": fit(taps, 1, cluster=cluster, **options, **period(*own))}
+    rows = rows_of(changes(options["warm_start"], by="district"))
+    assert not rows.listed.any() and np.isnan(rows.change["D0"])
+
+
+def test_a_datasets_closed_dates_are_no_days_of_the_later_input(cluster):
+    dataset, taps = cluster.dataset("closed-on-sundays"), weeks(2)
+    closed, modes = [at(6).date(), at(13).date()], ["card", "station", "time", "fare"]
+    dataset.add(taps[taps.time.dt.day_of_week < 6], modes=modes, no_key=True, closed=closed)
+    source = f"dataset:{dataset.name}"
+    result = fit(source, 1, modes=["card", "station", "fare"], cluster=cluster, **period(0))
+    assert not anomalies(result, source, ["station"], cluster=cluster, **period(7))

@@ -1,5 +1,7 @@
 """Scales an earlier period to the input's length, where no mode tells the days but both have dates."""
 
+from collections.abc import Iterable
+
 import msgspec
 import numpy as np
 
@@ -22,7 +24,8 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
     before = np.array(summary.weekday_bounds or [(count, count) for count in summary.weekdays])
     fitted = msgspec.convert(summary.options, InputOptions)
     if is_named := bool(not summary.dates and fitted.since and fitted.until):
-        now, before = now if now.size else _named_days(options), _named_days(fitted)
+        closed = margin.seen.skipped_days if margin.applied is not None else ()  # A dataset has its own.
+        now, before = now if now.size else _named_days(options, closed), _named_days(fitted)
     if not (now.size and before.size and (is_named or dates_tell_length(result))):
         return 1.0
     least, most = now.sum(axis=0).clip(1) / before.sum(axis=0).clip(1)[::-1]
@@ -36,10 +39,10 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
     return float(np.clip(margin.sums.sum() / result.weights.sum(), least, most))
 
 
-def _named_days(options: InputOptions) -> Array:
+def _named_days(options: InputOptions, closed: Iterable[int] = ()) -> Array:
     """As `weekday_bounds`. Empty unless both ends are named."""
     days = range(day_of(options.since), day_of(options.until) + 1) if options.since and options.until else ()
-    return np.array(weekday_bounds(sorted({*days} - {*map(day_of, options.closed or ())}), (), ()))
+    return np.array(weekday_bounds(sorted({*days} - {*closed, *map(day_of, options.closed or ())}), (), ()))
 
 
 def dates_tell_length(result: ResultFolder) -> bool:

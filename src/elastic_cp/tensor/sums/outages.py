@@ -28,7 +28,7 @@ from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, joined
 
 LASTING_WEEKS = 12
-"""Before a period whose earlier weeks are not known."""
+"""Before a period. Its sums are also handed on and tracked, so its own weeks are too few to go by."""
 _WEEK_S = DAYS_A_WEEK * DAY_S
 
 
@@ -40,17 +40,11 @@ def with_outages(
     A route that was dark throughout is known only from the `earlier` sums.
     """
     sums = _marked(sums, matched(schema, options), schema, options, ends)
-    return with_passed_over(sums, schema, options, ends, earlier, is_a_window=True)
+    return with_passed_over(sums, schema, options, ends, earlier)
 
 
 def with_passed_over(
-    sums: Sums,
-    schema: Schema,
-    options: InputOptions,
-    ends: Sequence[date],
-    earlier: Sums | None = None,
-    *,
-    is_a_window: bool = False,
+    sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date], earlier: Sums | None = None
 ) -> Sums:
     """Marks what a fit does not: a station's outage in its district, its routes, or else in all labels.
 
@@ -60,9 +54,7 @@ def with_passed_over(
     assert options.unknown
     rows, listed = matched(schema, options, passed_over=True), options.unknown.rows()
     start, end = _seconds_of(ends, schema, options)
-    if earlier and len(earlier.labels.get(DAY, ())):
-        start = min(start, int(earlier.labels[DAY].values[0]) * DAY_S + day_starts_s(schema, options))
-    elif ends and not (is_a_window and end - start >= 2 * _WEEK_S):
+    if ends:
         start -= LASTING_WEEKS * _WEEK_S
     rows = rows.chosen((rows.times[0] > start) | (rows.times[1] < end))
     for column, texts, codes in zip(listed.columns, listed.labels, listed.codes, strict=True):
