@@ -13,6 +13,7 @@ The cases that the bugs' entries name, such as `gateway-1`, come from an earlier
 | Fixes | Refills and known files | 10 | |
 | Fixes | The checks and the closing step | 4 | No other check failed in over 620 random fits, about 95 histories of datasets, and about 90 jobs under faults |
 | Fixes | Comparisons and proxies | 9 | 108 uploads through nginx or two gateways were exact under 21 kills and pauses |
+| The second fixes | All but the comparisons | 10 | 29 of 33 earlier scripts; 10 converged fits beside pauses and kills had each station's total within 1e-4 |
 
 **Every group of fixes came back with finds,** as [it did before](checking-the-fixes.md), and the original cases had all passed by then. Three kinds of mistake recur:
 
@@ -25,7 +26,7 @@ The cases that the bugs' entries name, such as `gateway-1`, come from an earlier
 
 Second readers named these, and they stand: the simulator's checker of changes allows a refresh to fail for lack of room; `test_a_stripped_copy_has_one_public_mode_in_each_table` and `test_result_sums.py` allow for the labels that cover a rare one;
 `test_forgotten_hashes` allows one question. Two tests of proxies got longer waits while they were being written. The new comparison of faulted and clean fits lost its case of `poisson-log` in the last save, and a test without a fault stands in for it.
-One was put right: `has_rested` accepted `stopped` whenever the code under test reported a doubt, so it could not see a false one.
+`test_lone_slices` leaves its worst row out of one bound, and gains another. One was put right: `has_rested` accepted `stopped` whenever the code under test reported a doubt, so it could not see a false one.
 
 ## Leads that nobody has followed
 
@@ -33,7 +34,7 @@ These were read in the code or seen once, and none has a script.
 
 - **Fits.** `tied` and `average` said "converged" with stations of about three taps at 0.68 to 1.55 times their counts. The closing step and the cut of late passes have not run on dozens of machines.
 - **Input.** An inherited `--count-rows` counts the rows of a later table of counts. `assign` with outages gave a `count` of 5,966 for 5,542 taps. `predict` gives NaN for spellings that `score` matches. A lookup by a text column of dates is refused on a dataset.
-- **Erasures.** A fit that had loaded before a backup goes on after the restore without `reopen`. A warm start that is submitted before an erasure and runs after it has the rider in `previous/`. An add that is refused after an erasure can quote the rider.
+- **Erasures.** A fit that had loaded before a backup goes on after the restore without `reopen`. A warm start that is submitted before an erasure and runs after it has the rider in `previous/`. An add that is refused after an erasure can quote the rider's row.
   A dataset that is begun again forgets which labels were taken out of its filters. An id that is glued to letters, as in `card700021.csv`, is not hidden.
 - **Restores.** The script marks nodes only after `tar`, so an interrupted restore has no marks. `weekly-fit` locks a folder that is open for reading, which NFS may refuse.
 - **The gateway.** A filter that differs from a withheld label only in case is refused, which confirms the guess. A client of `94699a4e` sends no ticket with `dataset delete`. Clients and gateways of different releases fail with misleading messages.

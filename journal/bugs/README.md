@@ -8,6 +8,7 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [The fixes of comparisons left out too much](the-fixes-of-comparisons-left-out-too-much.md) |  |
 | [A ledger that catches up hides that it went back](a-ledger-that-catches-up-hides-its-loss.md) |  |
 | [A long or full queue fails under one fault](a-long-queue-under-faults.md) |  |
 | [A restore brought revoked tokens back to life](a-restore-revived-tokens.md) |  |

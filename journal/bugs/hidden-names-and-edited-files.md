@@ -17,3 +17,7 @@
 **Tests.** The three in `tests/cli/test_known_files.py` whose names end with `an_erasure_has_hidden`, `hidden_its_files_name` and `that_was_incomplete`.
 
 **A leak in this fix.** A refused unload named a changed file by the words that it had just found, so the erased id was in the reason of that job. The refusal now keeps them hidden.
+The next find was the same leak in a refused add, so mending one message had been wrong. Every refusal of a change now has a star for each erased label in its paths. That includes paths which the user has just named,
+since the job keeps its refusal. `test_a_refused_add_keeps_the_name_that_it_has_looked_up_hidden` shows it.
+
+**Open.** With `--order added`, a corrected file from which an erased rider was edited out counts as new if it has grown, as by CRLF. Its rows without a key then count twice as incomplete.

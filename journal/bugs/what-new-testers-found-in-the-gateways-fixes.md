@@ -11,6 +11,8 @@
 | The backup script checked only the first node's disk. | It named `nodes/0`. | It holds every id in the earlier archive against today's. | `test_a_disk_that_was_swapped_for_an_empty_one_replaces_no_backup[nodes/1]` |
 | At an earlier release's cluster, `fit` said "no answer from the ledger". | The refusal's text was not the stall's. | It is now. | Only the tester's script |
 
+With the trips' column set aside, the first of the others was counted, so 250 devices passed for riders. A dataset knows the size of its long column alone. So the only other column is taken, or the only one that is called an account, and otherwise the fit is withheld. That refuses some sound fits, and counting every candidate would not.
+
 **What stays.** Names still decide. If a dataset stores an id of each trip under a name that does not say so, beside riders whose name does not either, the trips are counted. Counting every such column would end that, at a count for each.
 
 ## Later finds of the same test

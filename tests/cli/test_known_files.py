@@ -41,7 +41,7 @@ def test_a_file_in_a_folder_of_an_erased_label_is_still_compared(add, dataset, t
     add(write(tmp_path / "route=700012/a.csv", numbered(0, 700_000)))
     dataset.erase({"card": ["700012"]})
     write(tmp_path / "route=700012/a.csv", numbered(0, 700_000) + numbered(1, 700_000))
-    with pytest.raises(InputError, match=r"route=700012/a\.csv has changed"):
+    with pytest.raises(InputError, match=r"route=\*/a\.csv has changed"):
         add(tmp_path)
 
 
@@ -171,6 +171,14 @@ def test_a_late_file_does_not_beat_a_name_that_an_erasure_has_hidden(
         add(late, order="name")
     assert add(write(tmp_path / name.format(130000), rows[:10]), allow_overlap=True) == 40
     assert add(write(tmp_path / name.format(140000), rows[10:20])) == 30
+
+
+def test_a_refused_add_keeps_the_name_that_it_has_looked_up_hidden(add, dataset, tmp_path):
+    add(write(tmp_path / "late-700007.csv", numbered(0, 700_000) + numbered(1, 700_000)))
+    dataset.erase({"card": ["700007"]})
+    dataset.drop(day(1))
+    with pytest.raises(InputError, match=r"comes before .*late-\*\.csv"):
+        add(write(tmp_path / "early.csv", numbered(2, 700_000)))
 
 
 def test_a_sound_week_can_be_unloaded_though_an_erasure_has_hidden_its_files_name(add, dataset, tmp_path):

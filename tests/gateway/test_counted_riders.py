@@ -28,6 +28,19 @@ def test_a_column_about_cards_is_not_taken_for_the_riders(site):
         elastic_cp.fit("dataset:readers", 1, cluster=site.of("analyst"), **options)
 
 
+@pytest.mark.parametrize(("column", "reason"), [("account", "fewer than 50"), ("medium", "were not counted")])
+def test_the_first_column_after_trips_is_not_taken_for_the_riders(site, column, reason):
+    rows = week(0).rename_columns({"card": column})
+    rows = pa.concat_tables([rows, *[rows.filter(pc.equal(rows["station"], LONELY_STATION))] * 100])
+    rows = rows.append_column("trip_id", [[f"T{at}" for at in range(len(rows))]])
+    rows = rows.append_column("machine", [[f"G{at % 70}" for at in range(len(rows))]])
+    modes = ["trip_id", "machine", column, "station", "tapped_at"]
+    site.cluster.dataset(f"by-{column}").add(rows, modes=modes, no_key=True)
+    options = {"modes": ["tapped_at:weekday", "tapped_at:hour"], "where": {"station": LONELY_STATION}}
+    with pytest.raises(Forbidden, match=reason):
+        elastic_cp.fit(f"dataset:by-{column}", 1, cluster=site.of("analyst"), **options)
+
+
 @pytest.mark.parametrize("column", ["card_hash", "account"])
 def test_trips_are_not_taken_for_riders(site, column):
     rows = week(0).rename_columns({"card": column})

@@ -140,9 +140,9 @@ def test_a_warm_start_finds_an_id_under_another_spelling(earlier, now):
 
 @pytest.mark.parametrize(("suffix", "start"), [("csv", ""), ("parquet", ""), ("csv", "C")])
 def test_ids_that_are_wrapped_for_a_spreadsheet_are_refused_beside_plain_ones(tmp_path, suffix, start):
-    wrapped = [f'="{start}0107"', f'="{start}1008"']
-    save(tmp_path / f"a.{suffix}", {"a": wrapped, "b": ["x", "y"]})
-    assert labels(tmp_path) == wrapped
+    wrapped = [f'="{start}0107"', f'="{start}1008"', '="7"', '="007"', '="xQ"', '="Xq"']
+    save(tmp_path / f"a.{suffix}", {"a": wrapped, "b": ["x", "y"] * 3})
+    assert sorted(labels(tmp_path)) == sorted(wrapped)
     save(tmp_path / "b.csv", {"a": [f"{start}1008", f"{start}1009"], "b": ["z", "z"]})
     with pytest.raises(InputError, match=r"1008.* and .*1008.* may be the same ids"):
         inspect(tmp_path, modes=["a", "b"])

@@ -1,6 +1,7 @@
 """What a dataset remembers beside its rows. It holds no label but those in its files' paths."""
 
 from collections.abc import Iterable
+from functools import partial
 
 import msgspec
 from msgspec.structs import force_setattr, replace
@@ -154,7 +155,10 @@ async def load(view: View, dataset: DatasetRecord, *, needs_files: bool) -> Note
     notes = await read(dataset.notes if needs_files or _are_at_hand(view, dataset) else None)
     later = (await read(dataset.addendum)).erased
     erased = {name: erasures.joined(notes.erased.get(name, b""), own) for name, own in later.items()}
-    return replace(notes, erased=notes.erased | erased)
+    notes = replace(notes, erased=notes.erased | erased)
+    if notes.erased:
+        view.writer.hiding = partial(erased_names.hidden_in, erased=notes.erased, salt=dataset.salt)
+    return notes
 
 
 async def saved_in(view: View, dataset: DatasetRecord, notes: Notes, loaded: Notes) -> DatasetRecord:

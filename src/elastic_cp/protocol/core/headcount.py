@@ -7,11 +7,14 @@ from collections.abc import Iterable
 
 from elastic_cp.protocol.core.datasets import VersionRead
 from elastic_cp.protocol.core.records import Layout
-from elastic_cp.tensor.labelling.riders import are_riders, may_be_riders, riders_among
+from elastic_cp.tensor.labelling.riders import are_riders, cannot_tell, may_be_riders, riders_among
 from elastic_cp.tensor.source import LEAST_RIDERS, Mode
 
 FEW = f"it has fewer than {LEAST_RIDERS} riders"
-UNCOUNTED = "its riders were not counted; fit their column as a mode, or add it to a dataset and fit that"
+UNCOUNTED = (
+    "its riders were not counted; fit their column as a mode, or add it to a dataset and fit that. "
+    "Beside a column of trips, name theirs card or rider"
+)
 
 
 def riders_of(layout: Layout) -> Mode | None:
@@ -27,7 +30,9 @@ def mode_of_riders(layout: Layout) -> int | None:
 
 
 def has_unstored_riders(read: VersionRead) -> bool:
-    """Whether a column that the dataset has not kept is likelier to be theirs than any that it has."""
+    """Whether a column that the dataset has not kept is likelier theirs, or no stored one stands out."""
+    if cannot_tell(read.schema, read.long_mode):
+        return True
     lacking = *read.schema.unstored, *(own.name for own in read.options.where if not own.time_part)
     riders = riders_among(read.schema, read.long_mode)
     return _may_be_elsewhere(riders, filter(are_riders, lacking) if riders else lacking)
@@ -45,6 +50,7 @@ def why_withheld(layout: Layout) -> str | None:
             own.lower() for each in schema.modes for own in each.sources
         }
         is_in_doubt = _may_be_elsewhere(riders, columns - {(schema.value or "").lower()})
+        is_in_doubt |= cannot_tell(schema, layout.problem.shape.index(max(layout.problem.shape)))
     if is_in_doubt or riders is None:
         return UNCOUNTED if is_in_doubt else None
     # The size of a declared range counts its unused indices too.

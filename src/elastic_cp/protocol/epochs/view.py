@@ -152,6 +152,8 @@ class JobWriter:
         self.uncommitted: Uncommitted | None = None
         self.whole_reason: str | None = None
         """The latest that had paths which the record lacks. `status` shows it while it holds."""
+        self.hiding: Callable[[str], str] = str
+        """Takes a dataset's erased labels out of a refusal's paths."""
         self._cluster = cluster
         self._writing = asyncio.Lock()
         self._undecided = False

@@ -48,7 +48,7 @@ async def set_back(writer: JobWriter) -> None:
 
 async def refuse(writer: JobWriter, message: str) -> None:
     """A drop must say why on full disks too. Only an add or an erasure meets labels."""
-    spec = writer.record.spec
+    spec, message = writer.record.spec, writer.hiding(message)
     if spec and spec.change and not (spec.inputs or spec.change.erases):
         return await fail(writer, message, bad_input=True)
     await fail(writer, summary_of_refusal(message), quote=message, bad_input=True)

@@ -141,7 +141,7 @@ class Search(msgspec.Struct, frozen=True):
             for row in np.flatnonzero(is_pair)[:1].tolist() if doubt.quarters or doubt.tick else ():
                 is_cut = abs(int(ones[row].as_py()) - int(others[row].as_py())) < doubt.tick
                 raise self.cut_times() if is_cut else InputError(f"--key {doubt.source}: {_REPEATED_HOUR}")
-            for pattern in {_CELL, _DIGITS}.difference(doubt.patterns):
+            for pattern in {_CELL, _DIGITS, WRAPPED}.difference(doubt.patterns):
                 is_pair = is_pair & ~(_matching(ones, pattern) & _matching(others, pattern))
             for row in np.flatnonzero(is_pair)[:1].tolist():
                 one, other = ones[row].as_py(), others[row].as_py()

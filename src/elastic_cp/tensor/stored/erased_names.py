@@ -26,6 +26,7 @@ Change = Callable[[str], str]
 DIGEST = re.compile("erased-[0-9a-f]{32}")
 _STAND_IN = re.compile(rf"(?s)\A.* \d{{9}} (?=.*{DIGEST.pattern})")
 _NAME = re.compile("[^/]*/|[^/]+")
+_PATH = re.compile(r"(?<!\S)\S*/\S*")
 _WORD = re.compile(r"[^\W_]+")
 _COUNTER = re.compile(r"0*\d{1,4}|(19|20)\d\d(0[1-9]|1[0-2])([0-2]\d|3[01])?")
 
@@ -50,6 +51,12 @@ def hider(names: Collection[str], erased: Mapping[str, bytes], salt: bytes) -> C
         return re.sub(rf"(?<![^\W_])({runs})(?![^\W_])", lambda own: _digest(own[0], salt), name)
 
     return lambda name: hidden(name) if name in found else name
+
+
+def hidden_in(message: str, erased: Mapping[str, bytes], salt: bytes) -> str:
+    """With a star for each erased label in the paths that it names."""
+    hide = hider(names_in(_PATH.findall(message)), erased, salt)
+    return _PATH.sub(lambda own: DIGEST.sub("*", "/".join(map(hide, own[0].split("/")))), message)
 
 
 def revealer(names: Iterable[str], salt: bytes) -> Change:
