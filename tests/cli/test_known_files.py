@@ -8,8 +8,8 @@ from datetime import timedelta
 import pyarrow as pa
 import pytest
 
-from elastic_cp import InputError
-from tests.cli.dataset_support import KEY, STORED, changed, day, taps, timed, voided, write
+from elastic_cp import InputError, fit
+from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, timed, voided, write
 from tests.cli.test_dataset_order import add, dataset  # noqa: F401
 
 # ruff: noqa: F811
@@ -146,6 +146,31 @@ def test_a_day_that_came_in_several_files_is_refused_when_it_comes_again(dataset
     dataset.add(tmp_path, modes=STORED[1:], no_key=True, equal_rows_are_usual=True)
     with pytest.raises(InputError, match=rf"export\.csv repeats 900 rows of {day(0)} .*several files"):
         dataset.add(write(tmp_path / "export.csv", rows + timed(taps(1, 900), "%Y-%m-%d %H:00")))
+
+
+@pytest.mark.xfail(strict=True, reason="the new files' days are not joined")
+def test_a_day_that_comes_again_in_several_files_counts_once(dataset, tmp_path):
+    rows = timed(taps(0, 900), "%Y-%m-%d %H:00")
+    dataset.add(
+        write(tmp_path / "export.csv", rows), modes=STORED[1:], no_key=True, equal_rows_are_usual=True
+    )
+    with suppress(InputError):
+        dataset.add([write(tmp_path / f"line-{number}.csv", rows[number::2]) for number in range(2)])
+    assert dataset.show().rows == 900
+
+
+@pytest.mark.xfail(strict=True, reason="a file that has grown is taken for a new one")
+def test_an_edited_file_that_has_grown_counts_its_incomplete_rows_once(cluster, dataset, tmp_path):
+    rows, folder = taps(0) + changed(taps(1)[:20], transaction=lambda _: None), tmp_path / "in"
+    write(path := folder / "0.csv", rows)
+    write(folder / "1.csv", changed(rows[:50], time=lambda own: own + timedelta(1)))
+    dataset.add(folder, modes=STORED, key=KEY, order="added", reverts=False, drop_incomplete=True)
+    dataset.erase({"card": [gone := rows[60]["card"]]})
+    before = fit(dataset, 1, cluster=cluster, modes=FITTED).summary.incomplete_rows
+    write(path, [row for row in rows if row["card"] != gone])
+    path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n") + b"\r\n" * 2000)
+    dataset.add(folder)
+    assert fit(dataset, 1, cluster=cluster, modes=FITTED).summary.incomplete_rows == before
 
 
 def test_a_correction_of_a_later_date_needs_no_word_once_its_batch_is_archived(add, tmp_path):
