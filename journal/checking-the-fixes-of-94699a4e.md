@@ -22,6 +22,15 @@ The cases that the bugs' entries name, such as `gateway-1`, come from an earlier
 - **A fix was made for one reader or one path.** Only delimited files lost a spreadsheet's wrapper, and only one of two restore scripts marked its nodes.
 - **Two fixes met.** Hiding a file's name broke the unloading of a week, and keeping a deleted dataset's erasures let a late call reach the next dataset of its name.
 
+## A record of requests on datasets, after the fixes
+
+Two runs of 180 s had 17 and 18 faults. Neither passed the earlier checker as it stands, and all its objections to rows were about the dataset that is deleted and begun again.
+
+- The first run's oracle forgot erasures at a deletion, which the product no longer does. The second run deleted with `forget_erasures=True`, and those objections went.
+- An add that overlaps a deletion is now refused, since the dataset that it meant is gone. The checker counts that as a right request that failed.
+- **Unexplained:** a client was killed in a dataset's first add, and repeated it. The repeat passed over all 41 files and left the same 151,782 rows, but made a new version, against D1.
+  The oracle then lost its place for three versions, and agreed exactly again after the next drop.
+
 ## Tests that became looser
 
 Second readers named these, and they stand: the simulator's checker of changes allows a refresh to fail for lack of room; `test_a_stripped_copy_has_one_public_mode_in_each_table` and `test_result_sums.py` allow for the labels that cover a rare one;
