@@ -21,3 +21,5 @@ The next find was the same leak in a refused add, so mending one message had bee
 since the job keeps its refusal. `test_a_refused_add_keeps_the_name_that_it_has_looked_up_hidden` shows it.
 
 **Open.** With `--order added`, a corrected file from which an erased rider was edited out counts as new if it has grown, as by CRLF. Its rows without a key then count twice as incomplete.
+
+**What that costs.** A label as short as `b` also takes that word out of a refusal, so a test that erased it had to give its file another name than `b.parquet`.

@@ -110,8 +110,8 @@ def test_a_later_column_of_counts_is_not_passed_over(cluster, tmp_path):
     dataset, rows = cluster.dataset("uncounted"), {"card": ["a", "b"], "time": ["2025-03-10 08:00"] * 2}
     dataset.add(save(tmp_path / "a.parquet", rows), modes=list(rows))
     dataset.erase({"card": rows["card"]})
-    with pytest.raises(InputError, match=r"has no values.*b\.parquet has the column 'count'"):
-        dataset.add(save(tmp_path / "b.parquet", rows | {"count": [7, 9]}))
+    with pytest.raises(InputError, match=r"has no values.*later\.parquet has the column 'count'"):
+        dataset.add(save(tmp_path / "later.parquet", rows | {"count": [7, 9]}))
 
 
 @pytest.mark.parametrize("before", ["2025-03-10", "2025-03-12"])
