@@ -1,6 +1,6 @@
 """What the coordination of the weekly job costs on hundreds of one-core machines, in the simulator.
 
-    python benchmarks/rounds.py FOLDER [--machines 500] [--steps files add window refresh] [--until KIND]
+    python benchmarks/rounds.py FOLDER [--machines 500] [--key] [--steps files add window refresh]
 
 The production nodes fit real taps, but a hundredth of the usual rows. Each node's work takes as long in
 simulated time as it does on this computer, on one core of its own, and each message costs both ends some of
@@ -31,6 +31,7 @@ from msgspec.structs import replace
 sys.path.append(str(Path(__file__).parents[1]))
 
 from one_machine import generated
+from refresh import ROUGH
 
 import elastic_cp
 from elastic_cp.client.api import warm_start
@@ -48,6 +49,7 @@ from tests.simulation.world import World
 
 WEEKS, FIRST_DAY, RANK = 8, date(2025, 3, 3), 32
 COLUMNS, MODES = ("card", "station", "time", "fare"), ("card", "station", "time:hour-of-week", "fare")
+KEY = ("card", "transaction")
 RIDERS_A_MACHINE, FILES_A_MACHINE = 800, 0.69
 """Of a week. On 499 machines there were 80,000 riders and as many files."""
 MESSAGE_S, BYTE_S, LATENCY_S, LEDGER_S = 150e-6, 4e-9, 0.5e-3, 5e-3
@@ -200,7 +202,7 @@ def _shares(week, machines):
     return [paths[(machine - int(week[-1]) * 61) % machines :: machines] for machine in range(machines)]
 
 
-def prepare(folder, machines, weeks):
+def prepare(folder, machines, weeks, key):
     for week in range(weeks):
         if (path := folder / f"week-{week}").exists():
             continue
@@ -211,6 +213,7 @@ def prepare(folder, machines, weeks):
             RIDERS_A_MACHINE * machines,
             "--week",
             week,
+            *ROUGH * key,
         )
         path.mkdir()
         for day in sorted(whole.glob("*.parquet")):
@@ -221,18 +224,18 @@ def prepare(folder, machines, weeks):
             day.unlink()
     if not (folder / "last").exists():
         weeks = [folder / f"week-{week}" for week in range(WEEKS)]
-        elastic_cp.fit(weeks, RANK, out=folder / "last", modes=MODES, nodes=4)
+        elastic_cp.fit(weeks, RANK, out=folder / "last", modes=MODES, key=KEY if key else None, nodes=4)
 
 
-def job_of(step, folder, number):
+def job_of(step, folder, number, key):
     """The arguments of its submission."""
     weeks, fit = tuple(str(folder / f"week-{week}") for week in range(number + 1)), Settings(rank=RANK)
     options = InputOptions.for_new_job({"modes": MODES})
     add = Spec(
         inputs=weeks[:WEEKS],
-        options=InputOptions.for_new_job({"modes": COLUMNS}),
+        options=InputOptions.for_new_job({"modes": COLUMNS, "key": KEY if key else None}),
         settings=Settings(rank=1, loss="gaussian"),
-        change=Change(dataset="taps", no_key=True),
+        change=Change(dataset="taps", no_key=not key),
     )
     if step != "refresh":
         read = weeks[:WEEKS] if step == "files" else ("dataset:taps",)
@@ -293,7 +296,7 @@ def show(world, record, began, busy_s):
 
 
 async def run_step(world, args, step, number):
-    submission, scheduler = job_of(step, args.folder, number), world.scheduler
+    submission, scheduler = job_of(step, args.folder, number, args.key), world.scheduler
     await asyncio.sleep(1)
     gc.collect()
     for counted in (world.rounds, world.messages, scheduler.busy_s):
@@ -320,12 +323,13 @@ def main():
     parser.add_argument(
         "--steps", nargs="+", choices=("files", "add", "window", "refresh"), default=["add", "refresh"]
     )
+    parser.add_argument("--key", action="store_true", help="with late, repeated and corrected rows")
     parser.add_argument("--until", metavar="KIND", help="end each job after such a round, such as Serve")
     parser.add_argument("--profile", nargs="+", default=(), help="`leader`, or nodes such as m7.0")
     parser.add_argument("--log", action="store_true")
     args = parser.parse_args()
     args.folder.mkdir(parents=True, exist_ok=True)
-    prepare(args.folder, args.machines, WEEKS + args.steps.count("refresh"))
+    prepare(args.folder, args.machines, WEEKS + args.steps.count("refresh"), args.key)
     logging.basicConfig(level=logging.INFO if args.log else logging.WARNING)
     gc.disable()
 
