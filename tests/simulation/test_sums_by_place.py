@@ -52,6 +52,13 @@ def test_one_sum_and_one_reading_of_a_shard_cross_in_an_exchange(zones, nodes_a_
     assert crossed["Read"] == crossed["Collect"] + OWNERS  # With the first rows.
 
 
+def test_among_many_machines_each_sends_one_sum_of_a_shard():
+    crossed = crossings("----", 2, width=3)
+    assert crossed["Stage"] == crossed["StageAndRead"] == 0
+    assert crossed["Collect"] == 3 * OWNERS * crossed["exchanges"]
+    assert crossed["Read"] + crossed["RelayFirst"] == crossed["Collect"] + 3 * OWNERS
+
+
 @pytest.mark.parametrize(("zones", "method"), [("aab", "elastic"), ("aabb", "elastic"), ("aabb", "average")])
 def test_late_blocks_are_added_up_once(zones, method):
     assert crossings(zones, 2, method)["Stage"] == 0

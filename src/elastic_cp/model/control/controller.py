@@ -355,6 +355,8 @@ class Controller:
         )
 
     def status(self) -> dict[str, float]:
+        if math.isfinite(residual := self._progress_estimates.residual):
+            self._status["residual"] = float(residual)
         return {"step": self.plan.step, "pull": self.plan.pull, "momentum": self.plan.momentum} | self._status
 
     def stragglers(self) -> list[int]:
@@ -444,8 +446,6 @@ class Controller:
                 # A late block's private rows take one step a visit, and so hold back a fit that creeps.
                 memory.confirming = True
                 progress_estimates.start_afresh()
-        elif math.isfinite(progress_estimates.residual):
-            self._status["residual"] = progress_estimates.residual
         if self.stage is Stage.TRAIN and self._has_waited_in_vain():
             memory.stage, self._running.doubt = Stage.FINISH, UNCONFIRMED
 

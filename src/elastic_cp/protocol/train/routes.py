@@ -1,10 +1,12 @@
 """The ways between blocks and owners in one epoch.
 
 Shared rows are added up before they cross a link: on each machine or in each group of nodes, and then in each
-zone but the owner's. Otherwise a shard that many nodes touch has a relay in each row of the mesh: the node in
-its owner's column. So a worker talks to its row, and an owner to its column.
+area but the owner's. An area is a zone, or else a run of machines, if they are many. Otherwise a shard that
+many nodes touch has a relay in each row of the mesh: the node in its owner's column. So a worker talks to its
+row, and an owner to its column.
 """
 
+import functools
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -29,11 +31,17 @@ class Routes:
         self.of_block: list[dict[int, tuple[str, ...]]] = [{} for _ in view.blocks]
         """By shard, the relays' addresses on the way to the owner, if there are any."""
         self.of_shard: list[Relays] = []
-        is_by_place = _sums_by_place(view)
+        areas, has_runs = _areas(view), len({node.zone for node in view.blocks}) == 1
+        has_runs &= len(set(areas.values())) > 1
+        grouped = functools.cache(lambda blocks: _grouped({view.blocks[block] for block in blocks}, areas))
         for shard, owner in enumerate(view.owners):
-            blocks = view.sharding.blocks_of(shard)
-            nodes = list({view.blocks[block].id: view.blocks[block] for block in blocks}.values())
-            levels = _by_place(nodes, owner, shard) if is_by_place else [_by_row(nodes, owner, view.mesh)]
+            blocks = tuple(view.sharding.blocks_of(shard))
+            if areas:
+                column = view.mesh.place(owner.address).column if has_runs else None
+                levels = _by_place(grouped(blocks), owner, areas[owner.machine], shard, column)
+            else:
+                nodes = list({view.blocks[block].id: view.blocks[block] for block in blocks}.values())
+                levels = [_by_row(nodes, owner, view.mesh)]
             self.of_shard.append(())
             for relays in filter(None, levels):
                 level: dict[str, list[int]] = {}
@@ -70,39 +78,55 @@ def heads(view: View) -> list[tuple[Head, ...]]:
     return [tuple(Head(node, below[node]) for node in path if node in speakers) for path in paths]
 
 
-def _sums_by_place(view: View) -> bool:
+def _areas(view: View) -> dict[str, str]:
+    """By machine. Empty if the rows of the mesh add up instead."""
     assert view.writer.record.layout is not None
     problem, nodes = view.writer.record.layout.problem, set(view.blocks)
     rows = sum(size for mode, size in enumerate(problem.shape) if not problem.is_private(mode))
+    zones = {node.machine: node.zone for node in (*view.blocks, *view.owners)}
     if placement.share_a_host(view.blocks):
-        return False
-    is_large = 4 * problem.settings.rank * rows >= LEAST_SUMMED_BYTES
+        return {}
+    if len({node.zone for node in nodes}) > 1:
+        return zones
     machines = len({node.machine for node in nodes})
-    return len({node.zone for node in nodes}) > 1 or (
-        is_large and machines <= min(tree.WIDEST, len(nodes) / 2)
-    )
+    if 4 * problem.settings.rank * rows < LEAST_SUMMED_BYTES or machines > len(nodes) / 2:
+        return {}
+    size = tree.group_size(len(zones))
+    return {name: f"{zones[name]} {at // size}" for at, name in enumerate(sorted(zones))}
 
 
-def _by_place(nodes: list[Member], owner: Member, shard: int) -> list[dict[str, str]]:
-    """For two levels from the owner down, the relays by node id. A place's nodes take turns as its relay."""
-    upper, lower, zones = dict[str, str](), dict[str, str](), defaultdict(list)
+def _grouped(nodes: set[Member], areas: dict[str, str]) -> dict[str, list[Member]]:
+    by_area = defaultdict(list)
     for node in sorted(nodes, key=lambda node: (node.machine, node.id)):
-        if node.machine != owner.machine:
-            zones[node.zone].append(node)
-    for zone, own in zones.items():
+        by_area[areas[node.machine]].append(node)
+    return by_area
+
+
+def _by_place(
+    by_area: dict[str, list[Member]], owner: Member, home: str, shard: int, column: int | None
+) -> list[dict[str, str]]:
+    """For two levels from the owner down, the relays by node id.
+
+    A place's nodes take turns as its relay. Among many machines the owner's `column` tells whose turn it is,
+    so that a node talks to few others.
+    """
+    upper, lower = dict[str, str](), dict[str, str]()
+    for area, nodes in by_area.items():
+        if not (own := [node for node in nodes if node.machine != owner.machine]):
+            continue
         groups = _groups(own)
         turn, first = divmod(shard, len(groups))
         for place, group in enumerate(groups):
-            relay = group[(turn + first) % len(group)].address
-            if zone != owner.zone and place == first and len(own) > 1:
+            relay = group[(turn + first if column is None else column) % len(group)].address
+            if area != home and place == first and len(own) > 1:
                 upper |= {node.id: relay for node in own}
             elif len(group) > 1:
-                (upper if zone == owner.zone else lower).update({node.id: relay for node in group})
+                (upper if area == home else lower).update({node.id: relay for node in group})
     return [upper, lower]
 
 
 def _groups(nodes: list[Member]) -> list[list[Member]]:
-    """A zone's machines, unless they are many. No group is more than a row's worth."""
+    """An area's machines, unless they are many. No group is more than a row's worth."""
     machines = placement.by_machine(nodes)
     groups = []
     for own in machines if len(machines) <= tree.WIDEST else [nodes]:

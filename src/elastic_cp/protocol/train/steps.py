@@ -278,8 +278,9 @@ class Steps:
             has_rows = not done.keeps_rows and (
                 has_rows or not (done.look or done.estimated or done.closes or not done.passes)
             )
-            with span("seal", step=self.step + 1, exchanges=len(tally.work)):
+            with span("seal", step=self.step + 1, exchanges=len(tally.work), refit=done.refit) as details:
                 decision = self._controller.step(tally, now())
+                details |= self._controller.status() | {"closes": done.closes}
             if decision.verdict is Verdict.DIVERGED:
                 raise Diverged
             final = decision.verdict is not Verdict.CONTINUE
