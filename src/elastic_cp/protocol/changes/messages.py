@@ -5,7 +5,7 @@ import numpy as np
 
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Epoch, Request
-from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.epochs.handouts import Handout
 from elastic_cp.protocol.windows.parts import Cancelled, LocatedTiles
 from elastic_cp.tensor.scatter.receipts import Unsent
@@ -36,6 +36,8 @@ class Rewritten(msgspec.Struct, frozen=True):
     unsent: Unsent
     """These two are of the whole input."""
     lost_files: list[TileFile] = []
+    lists: dict[str, Named | None] = {}
+    """For some of `cancelled`, what `SaveCancelled` would answer."""
 
 
 class Rewrite(Request[Rewritten], frozen=True):
@@ -54,7 +56,10 @@ class Rewrite(Request[Rewritten], frozen=True):
     """The hashes against which the new rows are held."""
     replaced_lost: tuple[LocatedTiles, ...] = ()
     defers: bool = False
-    """It is answered before the files of tiles are saved. See `storage/late_saves.py`."""
+    """It is answered before its files are saved, as in `storage/late_saves.py`.
+
+    They then include the lists of cancelled rows of the files that lie within the range.
+    """
 
 
 class GetCancelled(Request[Cancelled], frozen=True):
@@ -64,16 +69,18 @@ class GetCancelled(Request[Cancelled], frozen=True):
     file: str
 
 
-class SaveCancelled(Request[Stored | None], frozen=True):
+class SaveCancelled(Request[Named | None], frozen=True):
     """Saves a file's earlier and new superseded rows as one list. None if it has no other rows."""
 
     epoch: Epoch
     path: str
     file: LocatedTiles
     addresses: tuple[str, ...]
+    defers: bool = False
 
 
 class SaveNotes(Request[Stored], frozen=True):
     epoch: Epoch
     path: str
     packed: np.ndarray
+    defers: bool = False

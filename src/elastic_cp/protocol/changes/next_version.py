@@ -76,7 +76,7 @@ async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
     view.writer.enter("save")
     if notes.added or written.added:
         notes = await compute(lambda: _notes(intent, written, outcome))
-    new = await notes_of.saved_in(view, new, notes, intent.stored_notes)
+    new = await notes_of.saved_in(view, new, notes, intent.stored_notes, defers=defers)
     changed = replace(_counted(intent, written, new, begun), days_dropped=days_dropped)
     if intent.change.dry_run:
         return NextVersion(intent.claimed, replace(changed, version=dataset.version))

@@ -161,13 +161,15 @@ async def load(view: View, dataset: DatasetRecord, *, needs_files: bool) -> Note
     return notes
 
 
-async def saved_in(view: View, dataset: DatasetRecord, notes: Notes, loaded: Notes) -> DatasetRecord:
+async def saved_in(
+    view: View, dataset: DatasetRecord, notes: Notes, loaded: Notes, *, defers: bool
+) -> DatasetRecord:
     """The record with these notes. Dropping whole weeks writes nothing, and so works on full disks."""
     if notes.erased and (notes != loaded or dataset.addendum):
         notes = await view.cluster.host.threads.compute(lambda: _hidden(dataset, notes, loaded))
     if dataset.notes and notes == loaded:
         return dataset
-    saved = await save(view, notes, f"{dataset.claim_folder}/notes")
+    saved = await save(view, notes, f"{dataset.claim_folder}/notes", defers=defers)
     if dataset.notes and not (loaded.added or notes.added):
         return replace(dataset, addendum=saved)
     return replace(dataset, notes=saved, addendum=None)
@@ -184,6 +186,6 @@ def _are_at_hand(view: View, dataset: DatasetRecord) -> bool:
     return bool(dataset.notes and view.inventory.of(dataset.notes.name))
 
 
-async def save(view: View, notes: Notes, name: str) -> Named:
+async def save(view: View, notes: Notes, name: str, *, defers: bool = False) -> Named:
     packed = await view.cluster.host.threads.compute(lambda: stored_format.pack(notes))
-    return Named(name, await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packed)))
+    return Named(name, await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packed, defers)))

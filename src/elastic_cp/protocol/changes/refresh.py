@@ -25,6 +25,7 @@ from elastic_cp.protocol.epochs.uncommitted import Uncommitted
 from elastic_cp.protocol.epochs.view import JobWriter, Recover, Superseded, View
 from elastic_cp.protocol.load import open_steps
 from elastic_cp.protocol.storage.late_saves import AwaitSaves
+from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
 from elastic_cp.protocol.windows.versions import pinned
 
 
@@ -54,8 +55,9 @@ class Refresh:
         if dataset is claimed:
             await writer.write(partial(claims.confirmed, writer, dataset.name, changed))
         else:
-            names = (own.file.name for own in dataset.tile_files if defers)
-            new = {name: view.inventory.of(name) for name in names if name.startswith(claimed.claim_folder)}
+            files = (own for own in dataset.current_files() if len(own.stored.holders) < SAVED_AT_COPIES)
+            folder, by_id = claimed.claim_folder, view.by_id
+            new = {own.name: [by_id[own.stored.holders[0]]] for own in files if own.name.startswith(folder)}
             writer.uncommitted = Uncommitted(claimed.followed_by(dataset), new)
             self._written.set_result((view, claimed, dataset, changed))
         view.spec, own = fit, writer.uncommitted

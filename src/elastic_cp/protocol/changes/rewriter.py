@@ -42,6 +42,10 @@ class Rewriting:
         self._session, self._parts, self._drafts = session, parts, drafts
         self._cancelled: dict[str, list[Array]] = defaultdict(list)
 
+    @property
+    def _held_bytes(self) -> int:
+        return min(MOST_HELD_BYTES, int(HELD_SHARE * self._session.host.me.memory_bytes))
+
     async def find_erased(self, request: m.FindErased) -> m.FoundErased:
         plan = await received(self._session, request.plan, Plan)
         erased, columns, listed = (
@@ -101,8 +105,7 @@ class Rewriting:
         columns = [all_columns] * len(request.replaced)
         columns += [plan.matched_columns] * (len(located) - len(columns))
         files = await every(map(self._parts.open, located, columns))
-        held_bytes = min(MOST_HELD_BYTES, int(HELD_SHARE * self._session.host.me.memory_bytes))
-        ends = bounds(request.block, plan.form.grid.blocks)
+        held_bytes, ends = self._held_bytes, bounds(request.block, plan.form.grid.blocks)
         lost_days, pool = (
             [(own.tiles.first_day, own.tiles.last_day) for own in request.lost],
             self._session.pool,
@@ -110,7 +113,8 @@ class Rewriting:
         rewriter = await compute(
             lambda: Rewriter(plan, new, files, len(request.replaced), ends, held_bytes, pool, lost_days)
         )
-        lost = RangeFiles(self._session, request, plan.weeks_of(new) if new else (), self._save)
+        save_bytes = partial(self._save, defers=request.defers)
+        lost = RangeFiles(self._session, request, plan.weeks_of(new) if new else (), save_bytes)
         with_lists: dict[int, OpenFile] = {}
         saved: list[TileFile] = []
         saving: asyncio.Task[list[TileFile]]
@@ -149,7 +153,7 @@ class Rewriting:
                 own.written,
             )
             with span("save tiles", bytes=len(written.data)):
-                file = Named(name, await self._save(name, written.data, held_bytes * request.defers))
+                file = Named(name, await save_bytes(name, written.data))
             return TileFile(
                 file,
                 written.index_bytes,
@@ -188,35 +192,48 @@ class Rewriting:
         by_file = {name: count for name, (_, count) in cancelled.items()}
         receipts = draft.receipts if draft else Receipts.none(0)
         lost_files = await lost.finish(ends, plan, await self._erased(plan) if request.replaced_lost else {})
-        return m.Rewritten(saved, by_file, counts, receipts.rows, receipts.unsent, lost_files)
+        lists: dict[str, Named | None] = {}
+        for at, (own, file) in enumerate(zip(located, files, strict=True) if request.defers else ()):
+            if (name := own.file.name) in cancelled and ends[0] <= own.tiles.low < own.tiles.high <= ends[1]:
+                path, parts = f"{request.folder}/cancelled-{request.block}-{at}", self._cancelled[name]
+                lists[name] = await self._save_list(path, own.tiles, [file.cancelled, *parts], defers=True)
+        return m.Rewritten(saved, by_file, counts, receipts.rows, receipts.unsent, lost_files, lists)
 
     async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
         return await self._session.threads.compute(
             lambda: Cancelled.of(np.concatenate(self._cancelled[request.file]))
         )
 
-    async def save_cancelled(self, request: m.SaveCancelled) -> Stored | None:
+    async def save_cancelled(self, request: m.SaveCancelled) -> Named | None:
         session, asked = self._session, m.GetCancelled(request.epoch, request.file.file.name)
         earlier, found = await both(
             self._parts.cancelled(request.file),
             every(session.peers.insist(at, asked) for at in request.addresses),
         )
-        whole = await session.threads.compute(
-            lambda: Cancelled.of(np.concatenate([earlier, *(own.rows() for own in found)]))
-        )
-        return await session.save(request.path, whole) if len(whole.gaps) < request.file.tiles.rows else None
+        parts = [earlier, *await session.threads.compute(lambda: [own.rows() for own in found])]
+        return await self._save_list(request.path, request.file.tiles, parts, defers=request.defers)
+
+    async def _save_list(
+        self, path: str, file: TileFile, parts: list[Array], *, defers: bool
+    ) -> Named | None:
+        def packed() -> Array | None:
+            whole = Cancelled.of(np.concatenate(parts))
+            return stored_format.pack(whole) if len(whole.gaps) < file.rows else None
+
+        data = await self._session.threads.compute(packed)
+        return None if data is None else Named(path, await self._save(path, data, defers=defers))
 
     async def save_notes(self, request: m.SaveNotes) -> Stored:
-        return await self._save(request.path, request.packed)
+        return await self._save(request.path, request.packed, defers=request.defers)
 
-    async def _save(self, name: str, data: Array, unsaved_bytes: int = 0) -> Stored:
-        """It does not wait for the disks while the node's unsaved files take at most `unsaved_bytes`."""
+    async def _save(self, name: str, data: Array, *, defers: bool) -> Stored:
+        """If it `defers`, it waits for the disks only while the node's unsaved files take too much memory."""
         session, store = self._session, self._session.store
         save = partial(store.save_bytes, name, data, session.opened.replica_holders, session.opened.copies)
-        if not unsaved_bytes:
+        if not defers:
             return await save(session.scope)
         checksum = await session.threads.quick(lambda: stored_format.checksum(data))
-        await store.late.begin(session.epoch, name, data, partial(save, checksum=checksum), unsaved_bytes)
+        await store.late.begin(session.epoch, name, data, partial(save, checksum=checksum), self._held_bytes)
         return Stored(checksum, len(data), (session.host.me.id,))
 
 

@@ -9,8 +9,8 @@ from elastic_cp.protocol.changes import compaction, lost_files
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.removal import dropped_days, erase_steps
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
+from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.stored import Named
-from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import progress, ranges
@@ -74,34 +74,44 @@ async def write(
     replies = await progress.showing(
         view, view.blocks, view.calls(list(zip(view.blocks, requests, strict=True)))
     )
-    for node, reply in zip(
-        view.blocks, replies if defers else (), strict=False
-    ):  # No listing shows them yet.
-        view.inventory.holders.update({own.file.name: [node] for own in reply.files})
     if plan.form.pieces:
         erase_steps.refuse_respelled(dataset, [reply.counts for reply in replies])
-
-    cancelling, uncounted = defaultdict(list), Counter[str]()
-    for node, reply in zip(view.blocks, replies, strict=True):
-        uncounted.update(reply.cancelled)
-        for name in reply.cancelled:
-            cancelling[name].append(node)
-
-    async def with_cancelled(number: int, file: TileFile) -> TileFile | None:
-        nodes, name = cancelling[file.file.name], f"{folder}/cancelled-{number}"
-        addresses = tuple(dict.fromkeys(node.address for node in nodes))
-        stored = await view.call(
-            nodes[0], m.SaveCancelled(epoch, name, ranges.locate_tiles(view, file), addresses)
-        )
-        rows = None if file.uncounted is None else file.uncounted + uncounted[file.file.name]
-        return replace(file, cancelled=Named(name, stored), uncounted=rows) if stored else None
-
-    changed = await every(with_cancelled(*own) for own in enumerate(kept) if own[1].file.name in cancelling)
-    unchanged = (own for own in kept if own.file.name not in cancelling)
-    files = [*unchanged, *filter(None, changed), *(own for reply in replies for own in reply.files)]
+    files = [
+        *await _with_cancelled(view, folder, kept, replies, defers),
+        *(f for r in replies for f in r.files),
+    ]
+    if defers:  # No listing shows them yet.
+        new = (file for own in files for file in own.named() if file.name.startswith(folder))
+        view.inventory.holders.update({own.name: [view.by_id[own.stored.holders[0]]] for own in new})
     hashes = (*lost.kept, *(own for reply in replies for own in reply.lost_files))
     forgotten = set(dataset.lost_files).difference(lost.kept, lost.replaced)
     return files, lost_files.Written(hashes, forgotten), replies
+
+
+async def _with_cancelled(
+    view: View, folder: str, kept: Sequence[TileFile], replies: Sequence[m.Rewritten], defers: bool
+) -> list[TileFile]:
+    """The files that still have rows, each with its new list of those that are cancelled."""
+    cancelling, uncounted, lists = defaultdict(list), Counter[str](), dict[str, Named | None]()
+    for node, reply in zip(view.blocks, replies, strict=True):
+        uncounted.update(reply.cancelled)
+        lists |= reply.lists
+        for name in reply.cancelled.keys() - reply.lists.keys():
+            cancelling[name].append(node)
+
+    def call(number: int, file: TileFile) -> tuple[Member, m.SaveCancelled]:
+        nodes, name = cancelling[file.file.name], f"{folder}/cancelled-{number}"
+        addresses = tuple(dict.fromkeys(node.address for node in nodes))
+        return nodes[0], m.SaveCancelled(view.epoch, name, ranges.locate_tiles(view, file), addresses, defers)
+
+    def with_list(file: TileFile) -> TileFile:
+        rows = None if file.uncounted is None else file.uncounted + uncounted[file.file.name]
+        return replace(file, cancelled=lists[file.file.name], uncounted=rows)
+
+    if calls := [call(*own) for own in enumerate(kept) if own[1].file.name in cancelling]:
+        lists |= zip((request.file.file.name for _, request in calls), await view.calls(calls), strict=True)
+    changed = (with_list(own) for own in kept if lists.get(own.file.name))
+    return [*(own for own in kept if own.file.name not in lists), *changed]
 
 
 def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:
