@@ -169,7 +169,7 @@ async def saved_in(
         notes = await view.cluster.host.threads.compute(lambda: _hidden(dataset, notes, loaded))
     if dataset.notes and notes == loaded:
         return dataset
-    saved = await save(view, notes, f"{dataset.claim_folder}/notes", defers=defers)
+    saved = await save(view, notes, f"{dataset.claim_folder}/notes", defers)
     if dataset.notes and not (loaded.added or notes.added):
         return replace(dataset, addendum=saved)
     return replace(dataset, notes=saved, addendum=None)
@@ -186,6 +186,6 @@ def _are_at_hand(view: View, dataset: DatasetRecord) -> bool:
     return bool(dataset.notes and view.inventory.of(dataset.notes.name))
 
 
-async def save(view: View, notes: Notes, name: str, *, defers: bool = False) -> Named:
+async def save(view: View, notes: Notes, name: str, defers: bool) -> Named:
     packed = await view.cluster.host.threads.compute(lambda: stored_format.pack(notes))
     return Named(name, await view.call(view.workers[0], m.SaveNotes(view.epoch, name, packed, defers)))
