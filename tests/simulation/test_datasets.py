@@ -264,8 +264,8 @@ def test_superseded_rows_that_are_read(plant):
 
 def test_an_erasure_that_later_adds_forget(plant):
     @plant(notes, "save")
-    async def forgetful(save, view, own, name):
-        return await save(view, replace(own, erased={}), name)
+    async def forgetful(save, view, own, *rest):
+        return await save(view, replace(own, erased={}), *rest)
 
     assert_caught("D3: version 5 has")
 

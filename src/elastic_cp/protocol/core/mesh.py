@@ -4,9 +4,10 @@ A node that is lost leaves a gap. The others keep their places, and so their con
 """
 
 import functools
+import itertools
 import math
 import zlib
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Collection, Container, Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -16,6 +17,8 @@ from elastic_cp.protocol.core.tree import group_size
 
 MOST_DIRECT_NODES = 256
 """Among more, a node that called all the others would spend seconds on handshakes."""
+MOST_PEERS = 160
+"""To which a node keeps connections open, so that a shuffle's rows cross the network only once."""
 MOST_GAPS = 0.25
 """The share of the places. Past it, too many pairs have no peer in common, and the gaps are closed."""
 
@@ -88,3 +91,21 @@ def arrange(known: Iterable[Member], present: Collection[Member]) -> Mesh:
     if places.count(None) > MOST_GAPS * len(places):
         places = [address for address in places if address]
     return Mesh(tuple(places), group_size(len(places)))
+
+
+def for_shuffles(known: Sequence[Member], present: Collection[Member]) -> Mesh:
+    """Where machines have several nodes, each column is a machine. Otherwise it is the mesh of `arrange`.
+
+    One of two hops then stays within a machine. See journal/the-first-half-of-a-keyed-refresh.md.
+    """
+    square, addresses = arrange(known, present), {member.id: member.address for member in present}
+    ordered = sorted((member for member in known if member.works), key=lambda each: (each.machine, each.id))
+    columns = [
+        [addresses.get(member.id) for member in own]
+        for _, own in itertools.groupby(ordered, lambda each: each.machine)
+    ]
+    places = tuple(itertools.chain(*itertools.zip_longest(*columns)))
+    if square.height < 2 or places.count(None) > MOST_GAPS * len(places):
+        return square
+    mesh = Mesh(places, len(columns))
+    return mesh if min(mesh.height, mesh.width) > 1 and mesh.height + mesh.width <= MOST_PEERS else square

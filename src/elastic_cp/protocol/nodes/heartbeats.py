@@ -20,23 +20,23 @@ NEAR_IN_ORDER = 5
 
 
 class Places(msgspec.Struct, frozen=True):
-    """The tree and the mesh, packed. A node reads its own place from them once, and hands them on."""
+    """The tree and the meshes, packed. A node reads its own place from them once, and hands them on."""
 
     version: str = ""
     packed: bytes = b""
 
     @classmethod
-    def of(cls, tree: Tree, mesh: Mesh | None, by_copyset: Sequence[Member] = ()) -> "Places":
+    def of(cls, tree: Tree, meshes: Sequence[Mesh], by_copyset: Sequence[Member] = ()) -> "Places":
         """Without a mesh, as where all nodes share a host, no connections are kept open."""
-        packed = stored_format.pack((tree, mesh, [node.address for node in by_copyset]))
+        packed = stored_format.pack((tree, meshes, [node.address for node in by_copyset]))
         return cls(str(stored_format.checksum(packed)), packed.tobytes())
 
     def around(self, address: str) -> "Neighbours":
         packed = stored_format.as_array(self.packed)
-        tree, mesh, order = stored_format.unpack(packed, tuple[Tree, Mesh | None, list[str]])
+        tree, meshes, order = stored_format.unpack(packed, tuple[Tree, list[Mesh], list[str]])
         at = order.index(address) if address in order else -NEAR_IN_ORDER - 1
         near = [own for own in order[max(0, at - NEAR_IN_ORDER) : at + NEAR_IN_ORDER + 1] if own != address]
-        peers = [*mesh.peers(address), *near] if mesh else None
+        peers = [*(own for mesh in meshes for own in mesh.peers(address)), *near] if meshes else None
         return Neighbours(tree.parents.get(address), tree.children(address), tree.children(None), peers)
 
 

@@ -17,7 +17,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core.mesh import Mesh, arrange
+from elastic_cp.protocol.core.mesh import Mesh, arrange, for_shuffles
 from elastic_cp.protocol.core.ports import Member, cannot_tell
 from elastic_cp.protocol.core.records import Roster
 from elastic_cp.protocol.core.tasks import Signal, first
@@ -403,9 +403,9 @@ class Membership:
         enough = len({member.machine for member in trusted}) >= 2 and any(member.works for member in trusted)
         return trusted if enough else allowed
 
-    def mesh(self) -> Mesh:
+    def meshes(self) -> list[Mesh]:
         """Of the usable workers."""
-        return arrange(self.known(), self.usable())
+        return list(dict.fromkeys(each(self.known(), self.usable()) for each in (arrange, for_shuffles)))
 
     def cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
         """Pairs of live nodes of which the first has been unable to reach the second for this long."""

@@ -166,9 +166,9 @@ class Root:
                 *(each.member for each in members.nodes.values() if each.alive is None),
             ]
             grown = tree.grow(members.known(), [node for node in present if not members.is_slow(node)])
-            mesh = None if placement.share_a_host(present) or not members.settled() else members.mesh()
-            holders = placement.by_copyset(members.usable(), members.known()) if mesh else ()
-            self.tree, self._places = grown, Places.of(grown, mesh, holders)
+            meshes = [] if placement.share_a_host(present) or not members.settled() else members.meshes()
+            holders = placement.by_copyset(members.usable(), members.known()) if meshes else ()
+            self.tree, self._places = grown, Places.of(grown, meshes, holders)
             self._choose_candidates(grown, present)
 
     def _choose_candidates(self, grown: tree.Tree, present: list[Member]) -> None:
