@@ -193,10 +193,10 @@ class Rewriting:
         receipts = draft.receipts if draft else Receipts.none(0)
         lost_files = await lost.finish(ends, plan, await self._erased(plan) if request.replaced_lost else {})
         lists: dict[str, Named | None] = {}
-        for at, (own, file) in enumerate(zip(located, files, strict=True) if request.defers else ()):
-            if (name := own.file.name) in cancelled and ends[0] <= own.tiles.low < own.tiles.high <= ends[1]:
+        for at, (met, file) in enumerate(zip(located, files, strict=True) if request.defers else ()):
+            if (name := met.file.name) in cancelled and ends[0] <= met.tiles.low < met.tiles.high <= ends[1]:
                 path, parts = f"{request.folder}/cancelled-{request.block}-{at}", self._cancelled[name]
-                lists[name] = await self._save_list(path, own.tiles, [file.cancelled, *parts], defers=True)
+                lists[name] = await self._save_list(path, met.tiles, [file.cancelled, *parts], defers=True)
         return m.Rewritten(saved, by_file, counts, receipts.rows, receipts.unsent, lost_files, lists)
 
     async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
