@@ -14,6 +14,8 @@ from tests.cli.test_dataset_order import add, dataset  # noqa: F401
 
 # ruff: noqa: F811
 
+USUAL = {"modes": STORED[1:], "no_key": True, "equal_rows_are_usual": True}
+
 
 def numbered(number, first=0):
     return [row | {"card": first + at % 20} for at, row in enumerate(taps(number))]
@@ -148,15 +150,35 @@ def test_a_day_that_came_in_several_files_is_refused_when_it_comes_again(dataset
         dataset.add(write(tmp_path / "export.csv", rows + timed(taps(1, 900), "%Y-%m-%d %H:00")))
 
 
-@pytest.mark.xfail(strict=True, reason="the new files' days are not joined")
-def test_a_day_that_comes_again_in_several_files_counts_once(dataset, tmp_path):
+def in_parts(folder, rows, count):
+    return [write(folder / f"{number}.csv", rows[number::count]) for number in range(count)]
+
+
+@pytest.mark.parametrize("parts", [1, 3])
+def test_a_day_that_comes_again_in_several_files_counts_once(dataset, tmp_path, parts):
     rows = timed(taps(0, 900), "%Y-%m-%d %H:00")
-    dataset.add(
-        write(tmp_path / "export.csv", rows), modes=STORED[1:], no_key=True, equal_rows_are_usual=True
-    )
-    with suppress(InputError):
-        dataset.add([write(tmp_path / f"line-{number}.csv", rows[number::2]) for number in range(2)])
-    assert dataset.show().rows == 900
+    dataset.add(in_parts(tmp_path / "a", rows, parts), **USUAL)
+    with pytest.raises(InputError, match=f"this add repeats 900 rows of {day(0)}"):
+        dataset.add(in_parts(tmp_path / "b", rows + timed(taps(1, 900), "%Y-%m-%d %H:00"), 2))
+    others = timed(taps(0, 900, "rail"), "%Y-%m-%d %H:00")
+    assert dataset.add(in_parts(tmp_path / "c", others, 2)).rows == 1800
+
+
+@pytest.mark.parametrize("form", ["%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%S"])
+@pytest.mark.parametrize("days", [2, 4])
+def test_two_exports_of_one_add_do_not_overlap_where_equal_rows_are_usual(dataset, tmp_path, form, days):
+    for first in range(3):
+        rows = [row for number in range(first, first + days) for row in taps(number)]
+        write(tmp_path / f"{first}.csv", timed(rows, form))
+    with pytest.raises(InputError, match=rf"1\.csv repeats 200 rows of {day(1)} that .*0\.csv has"):
+        dataset.add(tmp_path, **USUAL)
+    assert dataset.add(tmp_path, allow_overlap=True, **USUAL).rows == 600 * days
+
+
+@pytest.mark.parametrize("parts", [2, 3, 12])
+def test_rows_that_were_dealt_out_in_turns_are_no_copies(dataset, tmp_path, parts):
+    rows = sorted(timed(taps(0, 3000), "%Y-%m-%d %H:00"), key=lambda row: [row[own] for own in STORED[1:]])
+    assert dataset.add(in_parts(tmp_path, rows, parts), **USUAL).rows == 3000
 
 
 @pytest.mark.xfail(strict=True, reason="a file that has grown is taken for a new one")

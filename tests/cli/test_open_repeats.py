@@ -2,8 +2,7 @@
 
 import pytest
 
-from elastic_cp import InputError
-from tests.cli.dataset_support import KEY, STORED, changed, day, taps, timed, voided, write
+from tests.cli.dataset_support import KEY, STORED, changed, day, taps, voided, write
 from tests.cli.test_dataset_order import add, dataset  # noqa: F401
 
 # ruff: noqa: F811
@@ -29,10 +28,3 @@ def test_a_row_loses_to_a_greater_version_that_was_dropped(dataset, tmp_path):
     dataset.add(first, modes=STORED, key=KEY, order="version")
     dataset.drop(day(1))
     assert dataset.add(write(tmp_path / "2.csv", version(taps(1)[:5], 1))).rows == 200
-
-
-def test_two_exports_of_one_add_do_not_overlap_where_equal_rows_are_usual(dataset, tmp_path):
-    for number in range(2):
-        write(tmp_path / f"{number}.csv", timed(taps(number) + taps(number + 1), "%Y-%m-%d %H:%M"))
-    with pytest.raises(InputError):
-        dataset.add(tmp_path, modes=STORED[1:], no_key=True, equal_rows_are_usual=True)

@@ -246,6 +246,7 @@ class HeldDataset:
             SALT,
             files_read_again.weeks_to_store(record, again),
             reverts=record.reverts,
+            finds_copies=record.equal_rows_are_usual,
         )
         change = Change(dataset="taps", erases=erases, salt=record.salt)
         names, _ = asyncio.run(write_steps.find_erased(self, record, plan, change))

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from elastic_cp.cluster.storage.spills import SpillFolder
 from elastic_cp.tensor.stored import giants
@@ -26,6 +26,7 @@ def test_an_add_does_not_unpack_all_copies_of_one_row(tmp_path, monkeypatch):
 
 KINDS = {
     "timed": {"modes": ["card", "stop", "time"]},
+    "usual": {"modes": ["card", "stop", "time"]},
     "untimed": {"modes": ["card", "stop"], "value": "fare"},
     "keyed": {"modes": ["card", "stop", "time"], "key": ["card", "tap"]},
 }
@@ -35,6 +36,7 @@ def history(folder, kind, seed, rows, kinds):
     """One card's rows, most of which are among a few. What each add counted, and the cells at the end."""
     rng, dataset, told = np.random.default_rng(seed), HeldDataset(**KINDS[kind]), []
     dataset.pool = small_pool(10**9)
+    dataset.record = replace(dataset.record, equal_rows_are_usual=kind == "usual")
     for night in range(3):
         paths = []
         for name in "ab":
@@ -54,6 +56,7 @@ def history(folder, kind, seed, rows, kinds):
         )
         pairs = (*counts.contests.repeated, *counts.contests.corrected)
         told[-1]["contests"] = {(loser, winner) for loser, winner, _ in pairs}
+        told[-1]["copied"] = sorted(counts.copied)
     return told, dataset.opened_cells(1)
 
 

@@ -225,7 +225,6 @@ class Rewriter:
         low, self._high = ends
         self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
         self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks, plan.form.schema)
-        self._copies = Copies(self._matcher, self._dated) if plan.finds_copies and self._dated else None
         self._matched, self._pool, self._pages = plan.matched_columns, pool, Writer(pool)
         self._file_bytes = file_bytes(plan.stored_rows + plan.form.rows, held_bytes)
         self._lists: dict[int, Labels] = {}
@@ -242,6 +241,10 @@ class Rewriter:
         self._days = (
             self._lists[self._dated].values // QUARTERS_A_DAY if self._dated else np.zeros(1, np.int64)
         )
+        self._copies: Copies | None = None
+        self._compares_files = plan.finds_copies and len(np.unique(plan.file_of_piece)) > 1
+        if plan.finds_copies and self._dated and (files or self._compares_files):
+            self._copies = Copies(self._matcher, self._dated, self._days)
         self._weeks, places = np.unique(week_of(np.append(self._days, UNDATED)), return_inverse=True)
         self._week_by_code = places.astype(np.min_scalar_type(len(self._weeks)))
         """The last is for the rows without a date."""
@@ -436,7 +439,7 @@ class Rewriter:
             matcher.equals(),
             sorted((*pair, rows) for pair, rows in matcher.equal_to_stored.items()),
             dict(matcher.sampled),
-            self._copies.counts(self._days) if self._copies else [],
+            self._copies.counts() if self._copies else [],
             timed,
             sorted(self._weeks_of_files),
             self._passed_over,
@@ -518,7 +521,13 @@ class Rewriter:
 
     def _special_rows(self, rows: PackedRows) -> Rows | None:
         """Those that the bulk does not keep, or None if it keeps none. The first rows choose its week."""
-        if not self._dated or self._plan.again or self._plan.refiles or rows.long_keys:
+        if (
+            not self._dated
+            or self._plan.again
+            or self._plan.refiles
+            or rows.long_keys
+            or self._compares_files
+        ):
             return None
         if self._files and self._matcher.coarsely_compared != self._matcher.compared:
             return None  # The matcher then judges by the share of all times that are on whole minutes.
@@ -613,7 +622,7 @@ class Rewriter:
 
         if not found:
             cuts += coming
-            met = self._met(new, rivals if portions else None)
+            met = self._met(new, rivals if portions or self._copies else None)
             wanted = self._matcher.rivals(met) if met and self._contest else {}
             if lacking := sorted(wanted.keys() - self._whole.keys()):
                 yield Rivals(lacking)
@@ -661,11 +670,11 @@ class Rewriter:
     ) -> Iterator[None]:
         """A giant's new rows are either `few`, which are settled, or already partitioned."""
         stored, replaced, are_settled = self._no_rows(), self._no_rows(), not new.sizes.any()
-        has_stored = False
+        is_matched = self._copies is not None
         if few:
             new.add(few)
         for file, cut in ((at, piece) for at, whole in cuts for piece in whole.pieces(most)):
-            has_stored = True
+            is_matched = True
             if new.sizes.any():
                 stored.add(
                     self._rows(file, cut, range(len(self._columns)) if self._contest else self._matched, None)
@@ -682,17 +691,17 @@ class Rewriter:
             if self._contest:
                 self._merge(own, stored.rows(parts), replaced.rows(parts))
             else:
-                met = self._met(own, (lambda _: stored.rows(parts)) if has_stored else None)
+                met = self._met(own, (lambda _: stored.rows(parts)) if is_matched else None)
                 self._merge(own, [met] if met else [], replaced.rows(parts))
 
         for group in giants.groups((new, stored, replaced), self._most_rows):
             if group.is_crowded:
-                yield from self._merge_copies(group, are_settled=are_settled, has_stored=has_stored)
+                yield from self._merge_copies(group, are_settled=are_settled, is_matched=is_matched)
             else:
                 merge(*group.partitioned, group.parts)
             yield
 
-    def _merge_copies(self, group: giants.Group, *, are_settled: bool, has_stored: bool) -> Iterator[None]:
+    def _merge_copies(self, group: giants.Group, *, are_settled: bool, is_matched: bool) -> Iterator[None]:
         """Rows are compared as tallies. With a key only the winners are written, and else all, in runs."""
         matcher, (new, stored, replaced) = self._matcher, group.partitioned
 
@@ -707,7 +716,7 @@ class Rewriter:
             return
         if tally and not are_settled:
             tally = matcher.settled(tally)
-        if tally and has_stored and (own := matcher.candidates(self._still_wanted(tally), self._files)).size:
+        if tally and is_matched and (own := matcher.candidates(self._still_wanted(tally), self._files)).size:
             (self._copies or matcher).meet(Rows.union([*matcher.tallied(runs(stored)), own]))
         for run in runs(new):
             self._merge(self._with_dates(run), [], ())

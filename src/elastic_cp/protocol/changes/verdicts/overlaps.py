@@ -15,7 +15,7 @@ from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.load import shuffle_steps
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.repeats.shared_rows import SUSPECT_SHARE
-from elastic_cp.tensor.stored.copied_days import TOGETHER, first_copied
+from elastic_cp.tensor.stored.copied_days import OF_THE_ADD, TOGETHER, first_copied
 from elastic_cp.tensor.stored.range_rewrite import Counts
 
 
@@ -43,12 +43,17 @@ def overlap_among(
 def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]) -> None:
     files = [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
     if copied := first_copied(count for own in counts for count in own.copied):
-        new, stored, day, rows = copied
-        source = "several files" if stored == TOGETHER else added[stored].name(stored)
+        new, other, day, rows = copied
+        source = added[other].name(other) if other >= 0 else "several files"
+        holder = (
+            f"{files[OF_THE_ADD - other].path} has"
+            if other <= OF_THE_ADD
+            else f"dataset {name} has from {source}"
+        )
         raise InputError(
-            f"{files[new].path} repeats {rows:,} rows of {date_of(day)} that dataset {name} has from "
-            f"{source}, each exactly as often, and they would count twice. Leave out the "
-            "days that it has; or say --allow-overlap for this add, if all count"
+            f"{'this add' if new == TOGETHER else files[new].path} repeats {rows:,} rows of {date_of(day)} "
+            f"that {holder}, each exactly as often, and they would count twice. Leave out the days that "
+            "come again; or say --allow-overlap for this add, if all count"
         )
     equal, sampled = Counter[tuple[int, int]](), Counter[int]()
     for own in counts:
