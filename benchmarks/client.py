@@ -43,7 +43,7 @@ def throttle(cluster: elastic_cp.Cluster, bytes_per_s: float) -> None:
         nonlocal free_at
         reply = await call(address, request)
         if isinstance(request, Render):
-            free_at = max(free_at, time.monotonic()) + sum(map(len, reply.values())) / bytes_per_s
+            free_at = max(free_at, time.monotonic()) + sum(map(len, reply.files.values())) / bytes_per_s
             await asyncio.sleep(free_at - time.monotonic())
         return reply
 

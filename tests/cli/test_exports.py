@@ -6,12 +6,15 @@ import subprocess
 import sys
 import threading
 
+import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 from msgspec.structs import replace
 
-from elastic_cp import ElasticError, InputError, Stalled, assign
+from elastic_cp import ElasticError, InputError, Result, Stalled, assign
 from elastic_cp.client.api import description, exporter
 from elastic_cp.client.api import job as job_module
+from elastic_cp.client.results.spread import spread_of
 from elastic_cp.protocol.access.file_download import ExportStalled
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.storage.messages import Get
@@ -180,3 +183,24 @@ def test_what_is_prepared_beside_a_fit_is_what_a_later_export_writes(
     assert calls == [False] + [True] * fails_at_first
     job.export(tmp_path / "late", omit=omit)
     assert but_for_times(tmp_path / "early") == but_for_times(tmp_path / "late")
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_a_report_reads_no_card_and_says_what_the_cards_do(cluster, cold, tmp_path, monkeypatch, is_warm):
+    week = taps(1, riders=601)
+    giant = week.filter(pc.equal(week["card"], week["card"][0]))
+    start = {"warm_start": cold[1]} if is_warm else {"rank": 3, "modes": TAP_MODES}
+    result = cluster.submit(pa.concat_tables([week, *[giant] * 60]), **start).finish(tmp_path / "out")
+    uncounted = Result(result.path)
+    uncounted.summary = replace(result.summary, spread={})
+    kept, read = result.summary.spread["card"], spread_of(uncounted, "card")
+    assert (kept.members, kept.heavy) == (read.members, read.heavy)
+    assert kept.effective == pytest.approx(read.effective, abs=0.011)
+    assert sorted(count for count, _ in kept.heavy) == [0, 0, 1] and len(set(kept.members)) > 1
+    page, stored = uncounted.report().read_text(), Result.stored
+    monkeypatch.setattr(Result, "stored", lambda own, mode: mode != "card" and stored(own, mode))
+    assert result.report().read_text() == page
+
+
+def test_an_export_without_the_cards_does_not_count_them(cold, tmp_path):
+    assert cold[0].export(tmp_path / "out", omit=["card"]).summary.spread["card"].heavy is None

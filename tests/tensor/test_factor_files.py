@@ -1,5 +1,6 @@
 import io
 
+import duckdb
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -16,7 +17,7 @@ def sparse_rows(random, count, rank):
 
 @pytest.mark.parametrize("label_type", ["int64", "int32", "string"])
 @pytest.mark.parametrize("seed", range(4))
-def test_regrouping_keeps_every_bit_of_every_row(label_type, seed, monkeypatch):
+def test_regrouping_keeps_every_bit_of_every_row(label_type, seed, monkeypatch, tmp_path):
     monkeypatch.setattr(factor_files, "GROUP_ROWS", 700)
     random = np.random.default_rng(seed)
     count, rank, most = (
@@ -33,6 +34,10 @@ def test_regrouping_keeps_every_bit_of_every_row(label_type, seed, monkeypatch):
     assert wanted["label"].to_pylist() == labels.to_list()
     assert pq.read_table(pa.BufferReader(regrouped)).sort_by("label").equals(wanted.sort_by("label"))
     assert pl.read_parquet(io.BytesIO(regrouped)).sort("label").equals(pl.from_arrow(wanted).sort("label"))
+    (path := tmp_path / "part.parquet").write_bytes(regrouped)
+    assert (
+        duckdb.read_parquet(str(path)).order("label").fetchall() == pl.read_parquet(path).sort("label").rows()
+    )
 
 
 def test_regrouping_makes_a_sparse_factor_smaller():

@@ -1,6 +1,6 @@
 """Factor rows with their labels, as a result folder holds them and as a warm start reads them."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from urllib.parse import quote
 
 import msgspec
@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.sparse_rows import SparseRows
-from elastic_cp.tensor.arrays import as_numpy, sorted_distinct
+from elastic_cp.tensor.arrays import as_numpy, is_text, sorted_distinct
 from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     UNREAD_DATES,
@@ -165,17 +165,22 @@ def render(
     scales: Array,
     order: tuple[int, ...],
     regroup: bool = False,
+    show: Callable[[Array], None] = lambda columns: None,
 ) -> bytes:
     """A Parquet file whose column `c<i>` is component `order[i]` of the rows, times its scale.
 
-    `regroup` puts rows with the same zeros together, which makes a sparse factor's file smaller.
+    `regroup` puts rows with the same zeros together, which makes a sparse factor's file smaller. `show` is
+    given each row group's scaled columns, in the order of the rows' own.
     """
     names = [f"c{i}" for i in range(len(order))]
     schema = pa.schema(
         [pa.field(LABEL, pa.type_for_alias(label_type), nullable=False)]
         + [pa.field(name, pa.float32(), nullable=False) for name in names]
     )
-    ascends = regroup and labels.text is None and pa.types.is_integer(schema.field(LABEL).type)
+    kind = schema.field(LABEL).type
+    encoding = {LABEL: "DELTA_LENGTH_BYTE_ARRAY"} if is_text(kind) else None
+    if labels.text is None and pa.types.is_integer(kind):
+        encoding = {LABEL: "DELTA_BINARY_PACKED"}
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(
         sink,
@@ -183,7 +188,7 @@ def render(
         compression="zstd",
         use_dictionary=False,
         write_statistics=False,
-        column_encoding={LABEL: "DELTA_BINARY_PACKED"} if ascends else None,
+        column_encoding=encoding if regroup else None,
     ) as out:
         starts = range(0, len(rows), GROUP_ROWS)
         groups: Iterable[Array | SparseRows] = (
@@ -192,8 +197,8 @@ def render(
         for start, own_rows in zip(starts, groups, strict=False):
             own_labels = labels.slice(start, stop := start + len(own_rows))
             places = _by_zeros(own_labels, own_rows) if regroup else np.arange(stop - start)
-            columns = _scaled_columns(own_rows, places, scales)
-            arrays = [own_labels.take(places).to_arrow().cast(schema.field(LABEL).type)]
+            show(columns := _scaled_columns(own_rows, places, scales))
+            arrays = [own_labels.take(places).to_arrow().cast(kind)]
             for component in order:
                 buffer = pa.py_buffer(columns[component])
                 arrays.append(pa.Array.from_buffers(pa.float32(), stop - start, [None, buffer]))

@@ -17,6 +17,7 @@ from elastic_cp.client.results.draft import Draft
 from elastic_cp.client.results.layout import FACTORS, WANTED
 from elastic_cp.client.results.readings import for_sharing
 from elastic_cp.client.results.similarity import similarities
+from elastic_cp.client.results.spread import with_tally
 from elastic_cp.client.results.summary import (
     Fingerprint,
     FittedRank,
@@ -172,6 +173,14 @@ def _with_version(loaded: Summary, exported: Exported, inputs: Inputs | None) ->
     files = [source.file for source in inputs.sources] if inputs else []
     history = [saved for saved in history_of(record) if saved.rank == manifest.rank]
     found = record.searches.get(manifest.rank, Found())
+    spread = {
+        mode: Spread.of([norms.sums[c] for c in exported.order], [norms.squares[c] for c in exported.order])
+        for mode, norms in zip(loaded.modes, manifest.norms, strict=True)
+        if loss_named(loaded.loss_name).nonnegative
+    }
+    if exported.tally is not None:
+        long = loaded.modes[loaded.slice_mode]
+        spread[long] = with_tally(spread[long], exported.tally)
     return msgspec.structs.replace(
         loaded,
         options=loaded.options | {"rank": manifest.rank},
@@ -196,11 +205,5 @@ def _with_version(loaded: Summary, exported: Exported, inputs: Inputs | None) ->
         history=[saved for saved in history if saved.version <= manifest.version],
         events=[*loaded.events, *warm_start.events_in(record), *events_of(record)],
         inputs=[] if layout.dataset else msgspec.convert(files, list[Fingerprint], from_attributes=True),
-        spread={
-            mode: Spread.of(
-                [norms.sums[c] for c in exported.order], [norms.squares[c] for c in exported.order]
-            )
-            for mode, norms in zip(loaded.modes, manifest.norms, strict=True)
-            if loss_named(loaded.loss_name).nonnegative
-        },
+        spread=spread,
     )

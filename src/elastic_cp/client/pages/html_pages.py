@@ -44,6 +44,12 @@ def render(template: str, policy: str = CONTENT_POLICY, **values: Any) -> str:
     return _environment.get_template(template).render(policy=policy, **values)
 
 
+def _links(shares: Sequence[tuple[int, float]]) -> str:
+    """To components. An index has 100,000, and numbers need no escaping."""
+    links = (f' <a href="#c{own:d}">c{own:d} {100 * share:.0f}%</a>' for own, share in shares)
+    return jinja2.filters.do_mark_safe("".join(links))
+
+
 _environment = jinja2.Environment(
     loader=jinja2.PackageLoader("elastic_cp.client"),
     autoescape=True,
@@ -54,6 +60,7 @@ _environment = jinja2.Environment(
 _environment.filters.update(
     duration=duration,
     size=size,
+    links=_links,
     moment=moment,
     commas="{:,}".format,
     whole="{:,.0f}".format,

@@ -14,6 +14,7 @@ from elastic_cp.client.results.imputed_shares import LEAST_FILLED, Filling
 from elastic_cp.client.results.modes import hours_at, named, plural, time_of
 from elastic_cp.client.results.similarity import places_among
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.days.calendar import HOURS_A_DAY
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.sums.tables import DAY, HOUR, Sums
@@ -33,7 +34,7 @@ class Entry:
     """Some of its cells were not observed. An exact amount lacks them, and the model's has them."""
     hours: list[int]
     """Its busiest of the day, largest first."""
-    shares: list[tuple[str, float]]
+    shares: list[tuple[int, float]]
     """Of the label's own amount, by component, largest first."""
 
 
@@ -59,12 +60,14 @@ def index(result: ResultFolder, mode: str, sums: Sums | None, filling: Filling) 
     else:
         is_filled |= amounts @ filling.by_component > LEAST_FILLED * totals
     entries, shown = [], shown_as(result, mode, labels)
+    shares = amounts / np.where(sums_of := amounts.sum(axis=1, keepdims=True), sums_of, 1)
+    largest, ranked = shares.max(axis=1, keepdims=True), np.argsort(-shares, axis=1)
+    counts = np.count_nonzero(shares >= np.where(largest, largest.clip(max=LEAST_SHARE), LEAST_SHARE), axis=1)
     # Its place among the others would tell how a hidden label begins.
     for row in sorted(pc.sort_indices(labels).to_pylist(), key=lambda row: shown[row] is WITHHELD):
-        shares = amounts[row] / (amounts[row].sum() or 1)
-        order = [c for c in np.argsort(-shares).tolist() if shares[c] >= min(LEAST_SHARE, shares.max() or 1)]
+        own = shares[row].tolist()
         hours = [] if shown[row] is WITHHELD else peaks(by_hour[row].tolist())
-        components = [(result.components[c], shares[c]) for c in order]
+        components = [(c, own[c]) for c in ranked[row, : counts[row]].tolist()]
         entries.append(Entry(named(str(shown[row]), mode), totals[row], is_filled[row], hours, components))
     return Index(
         plural(result, mode), entries, result.shape[result.mode_index(mode)] - len(entries), is_exact
@@ -72,15 +75,15 @@ def index(result: ResultFolder, mode: str, sums: Sums | None, filling: Filling) 
 
 
 def _busiest(result: ResultFolder, mode: str) -> tuple[pa.Array, Array]:
-    labels, amounts = pa.array([], result.stored(mode).labels().type), np.empty((0, result.rank))
+    labels, amounts = pa.nulls(0, result.stored(mode).label_type), np.empty((0, result.rank))
     least = -1.0
     for more_labels, rows in result.parts(mode):
         rivals = np.flatnonzero(np.abs(rows) @ np.abs(result.weights).astype(rows.dtype) > least)
-        labels = pa.concat_arrays([labels, more_labels.take(rivals).cast(labels.type)])
+        labels = pa.concat_arrays([labels, more_labels.take(as_arrow(rivals)).cast(labels.type)])
         amounts = np.concatenate([amounts, np.abs(rows[rivals] * result.weights)])
         if len(labels) > MOST_LABELS:
             busiest = np.argsort(-amounts.sum(axis=1))[:MOST_LABELS]
-            labels, amounts = labels.take(busiest), amounts[busiest]
+            labels, amounts = labels.take(as_arrow(busiest)), amounts[busiest]
             least = amounts[-1].sum()
     return labels, amounts
 
@@ -110,6 +113,6 @@ def peaks(by_hour: Sequence[float]) -> list[int]:
         if by_hour[hour] < least or len(found) == MOST_PEAKS:
             break
         near = [(hour + by) % HOURS_A_DAY for by in (-2, -1, 1, 2)]
-        if all(by_hour[hour] >= by_hour[own] and own not in found for own in near):
+        if by_hour[hour] >= max(map(by_hour.__getitem__, near)) and not (found and found[0] in near):
             found.append(hour)
     return found

@@ -12,6 +12,7 @@ from elastic_cp.client.results.hidden import shown_as
 from elastic_cp.client.results.imputed_shares import Filling
 from elastic_cp.client.results.modes import Kind, hours_at, kind_of, label_text, numbering_of, time_of
 from elastic_cp.model.block import Array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, text_array
 from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
 
 TOP_LABELS = 6
@@ -71,12 +72,14 @@ def _in_order(result: ResultFolder, mode: str, kind: Kind, filling: Filling) -> 
     if kind == "week":
         week = np.zeros((HOURS_A_WEEK, result.rank))
         week[hours_at(result, mode)] = matrix
-        labels = pa.array([numbering.label(hour, time) for hour in range(HOURS_A_WEEK)]).cast(labels.type)
+        labels = text_array([str(numbering.label(hour, time)) for hour in range(HOURS_A_WEEK)]).cast(
+            labels.type
+        )
         texts, matrix = [label_text(hour, time) for hour in range(HOURS_A_WEEK)], week
     else:
         weekdays = hours_at(result, mode) if time == "weekday" else None
-        order = pc.sort_indices(labels).to_numpy() if weekdays is None else np.argsort(weekdays)
-        labels, matrix = labels.take(order), matrix[order]
+        order = as_numpy(pc.sort_indices(labels)) if weekdays is None else np.argsort(weekdays)
+        labels, matrix = labels.take(as_arrow(order)), matrix[order]
         texts = [label_text(label, time, numbering) for label in shown_as(result, mode, labels)]
     pairs = zip(matrix.T, filling.at(mode, labels).T, strict=True)
     return [(texts, values.tolist(), filled.tolist()) for values, filled in pairs]
@@ -90,7 +93,7 @@ def _largest(result: ResultFolder, mode: str, filling: Filling) -> list[_Column]
             to_beat = abs(leaders[-1][1]) if len(leaders) == TOP_LABELS else -1.0
             contenders = np.flatnonzero(np.abs(column) > to_beat)
             rows = contenders[_peaks(column[contenders], TOP_LABELS)]
-            leaders += ((labels.take([row]), float(column[row])) for row in rows)
+            leaders += ((labels.slice(row, 1), float(column[row])) for row in rows)
             leaders.sort(key=lambda leader: -abs(leader[1]))
             del leaders[TOP_LABELS:]
     labels = pa.concat_arrays([label for leaders in best for label, _ in leaders])

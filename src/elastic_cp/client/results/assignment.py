@@ -13,13 +13,14 @@ import pyarrow.parquet as pq
 from elastic_cp.client import workers
 from elastic_cp.client.results.factor import Factor
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.spread import memberships, spread_of
+from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.synced import write_synced
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import Poisson, loss_named
 from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.factor_files import LABEL
+from elastic_cp.tensor.members import memberships
 
 MOST_ERROR = 0.02
 TIE = 0.01

@@ -11,12 +11,13 @@ import numpy as np
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import why_hidden
 from elastic_cp.client.results.modes import MOST_IN_A_SERIES, OF_TIME, time_of
-from elastic_cp.client.results.spread import HEAVY_SHARE, spread_of
+from elastic_cp.client.results.spread import spread_of
 from elastic_cp.client.results.summary import Spread
 from elastic_cp.tensor.labelling.riders import RIDERS
 from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.labelling.subjects import is_among
 from elastic_cp.tensor.labelling.users import HANDFUL
+from elastic_cp.tensor.members import HEAVY_SHARE
 
 
 def maybe_people(result: ResultFolder) -> list[str]:

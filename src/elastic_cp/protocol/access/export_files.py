@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import secrets
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection
-from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn
 
@@ -40,7 +40,7 @@ SHARDS_AT_ONCE = 128
 LAST_SHARE, LEAST_LATE_S = 1 / 4, 0.25
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Exported:
     record: JobRecord
     layout: Layout
@@ -49,9 +49,11 @@ class Exported:
     converged: bool
     order: tuple[int, ...]
     """The center's component in each exported column."""
+    tally: Array | None = None
+    """Of the long mode's members, if it is exported and they have been counted."""
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Destination:
     write: Callable[[str, memoryview], Awaitable[None]]
     """Takes a file that a node sent, by its path within the result."""
@@ -139,7 +141,7 @@ async def render_version(
     exported = Exported(whole, whole.layout, manifest, parts.weights, outcome == "converged", parts.order)
     rendering = _Rendering(control, record.id, manifest.version, parts, destination, patience)
     await both(rendering.run(), describe())
-    return exported
+    return dataclasses.replace(exported, tally=parts.tally)
 
 
 async def whole_record(control: Control, record: JobRecord, patience: Patience) -> JobRecord:

@@ -42,6 +42,13 @@ class Parts:
         self.shards, self.sources = shards, (shards, layout.dictionaries)
         self.weights, self._scales, self.order = _normalise(layout, norms, order)
         self.folders = {mode: mode_folder(name) for mode, name in enumerate(names) if name not in omit}
+        self._tallies: dict[int, list[Array]] = {}
+
+    @property
+    def tally(self) -> Array | None:
+        """Of the long mode's members, once all is fetched, so that no report need read its factor."""
+        tallies = [tally for shard in sorted(self._tallies) for tally in self._tallies[shard]]
+        return np.sum(tallies, axis=0)[:, self.order] if tallies else None
 
     def wanted(self) -> set[int]:
         sharding = self._layout.sharding
@@ -71,7 +78,8 @@ class Parts:
 
     async def fetch(self, shard: int, holder: Member, inventory: Inventory, calls: RollCall) -> Files | None:
         """None if another holder must be tried."""
-        layout = self._layout
+        layout, weights = self._layout, self.weights[np.argsort(self.order)]
+        has_members = loss_named(layout.problem.settings.loss).nonnegative
         modes = {
             mode: Column(
                 f"{self.folders[mode]}/part-{shard:06d}.parquet",
@@ -79,6 +87,7 @@ class Parts:
                 self._scales[mode],
                 # Most other losses are scored on a sample of cells, which `verify` finds by the rows' order.
                 regroup=layout.problem.settings.loss == "poisson",
+                weights=weights if has_members and mode == layout.grid.slice_mode else None,
             )
             for mode in layout.sharding.modes_of(shard)
             if mode in self.folders
@@ -91,16 +100,17 @@ class Parts:
             holder.address, Render(rows, dictionary, modes, self.order, staging)
         )
         try:
-            files = await first(call, calls.until_lost(holder.incarnation))
+            rendered = await first(call, calls.until_lost(holder.incarnation))
         except Unreachable:
             return None
         except Refused as refusal:
             if refusal.code == "internal":
                 raise ElasticError(f"{holder.id} could not export shard {shard}: {refusal}") from None
             return None
-        if files is None:
+        if rendered is None:
             return None
-        found = {column.path: files.get(column.path) for column in modes.values()}
+        self._tallies[shard] = rendered.tallies
+        found = {column.path: rendered.files.get(column.path) for column in modes.values()}
         return {path: data for path, data in found.items() if data is None or len(data)}
 
 

@@ -22,7 +22,7 @@ from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watc
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.storage.store import Store
 from elastic_cp.protocol.train.owner import StoredShard
-from elastic_cp.tensor import factor_files
+from elastic_cp.tensor import factor_files, members
 from elastic_cp.tensor.input.access import check_allowed
 from elastic_cp.tensor.labelling.dictionary import Dictionary
 
@@ -43,13 +43,19 @@ class Column(msgspec.Struct, frozen=True):
     """By component, in the center's order."""
     regroup: bool = False
     """Whether the rows may leave the shard's order."""
+    weights: np.ndarray | None = None
+    """In the same order, if the components' members are to be counted."""
 
 
-class Render(Request[dict[str, np.ndarray]], frozen=True):
-    """Asks for a shard's Parquet files by path. Those that the node wrote under `staging` are left out.
+class Rendered(msgspec.Struct, frozen=True):
+    files: dict[str, np.ndarray]
+    """By path, but for those that the node wrote under `staging`. Empty for a mode without rows."""
+    tallies: list[np.ndarray]
+    """Of the members in each row group, as `members.tallied` gives them."""
 
-    A mode of which the shard has no rows has no file, which the answer says by an empty one.
-    """
+
+class Render(Request[Rendered], frozen=True):
+    """Asks for a shard's Parquet files."""
 
     rows: Located
     dictionary: Located
@@ -64,10 +70,15 @@ class Renderer:
         self._store = store
         self._watchdog = Watchdog(FIRST_PATIENCE_S)
 
-    async def render(self, request: Render) -> dict[str, Array]:
+    async def render(self, request: Render) -> Rendered:
         shard = await self._store.load(request.rows, StoredShard, insist=False)
         dictionary = await self._store.load(request.dictionary, Dictionary, insist=False)
-        unwritten = {}
+        unwritten, tallies = {}, list[Array]()
+
+        def tally(weights: Array | None, columns: Array) -> None:
+            if weights is not None:
+                tallies.append(members.tallied(columns, weights))
+
         for mode, column in request.modes.items():
             labels, rows = dictionary.labels[mode], shard.sparse.get(mode) or shard.rows[mode]
             if not len(labels):
@@ -82,11 +93,12 @@ class Renderer:
                     column.scales,
                     request.order,
                     column.regroup,
+                    partial(tally, column.weights),
                 )
             )
             if not await self._write_shared(request.staging, column.path, data):
                 unwritten[column.path] = as_array(data)
-        return unwritten
+        return Rendered(unwritten, tallies)
 
     async def _write_shared(self, staging: str | None, path: str, data: bytes) -> bool:
         """A staging folder has a random name, so one that exists here is the client's own."""
