@@ -18,6 +18,7 @@ from elastic_cp.client.results.spread import spread_of
 from elastic_cp.protocol.access.file_download import ExportStalled
 from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.storage.messages import Get
+from elastic_cp.tensor.days import calendar
 from tests.cli.running import TAP_MODES, taps
 
 
@@ -198,6 +199,7 @@ def test_a_report_reads_no_card_and_says_what_the_cards_do(cluster, cold, tmp_pa
     assert kept.effective == pytest.approx(read.effective, abs=0.011)
     assert sorted(count for count, _ in kept.heavy) == [0, 0, 1] and len(set(kept.members)) > 1
     page, stored = uncounted.report().read_text(), Result.stored
+    monkeypatch.setattr(calendar, "MOST_DATES", 500)  # Fewer labels are looked at, since they may be dates.
     monkeypatch.setattr(Result, "stored", lambda own, mode: mode != "card" and stored(own, mode))
     assert result.report().read_text() == page
 
