@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import placement, stored_format, tree
-from elastic_cp.protocol.core.mesh import MOST_DIRECT_NODES
+from elastic_cp.protocol.core.mesh import MOST_DIRECT_NODES, for_shuffles
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import both, every, first
@@ -163,13 +163,14 @@ async def _complete(
 ) -> None:
     """Pieces go to whichever node is free and can read them."""
     spec, pieces, work = view.spec, pieces_of(inputs), _lacking(view, form, placed)
+    mesh = for_shuffles(view.cluster.members.known(), view.unburdened)
     prepare = m.Prepare(
         view.epoch,
         view.writer.record.reading,
         form,
         spec.options,
         spec.settings.loss,
-        stored_format.pack(({name: node.address for name, node in placed.items()}, view.mesh, key_holders)),
+        stored_format.pack(({name: node.address for name, node in placed.items()}, mesh, key_holders)),
         max(opened.read_patience_s for opened in view.opened.values()),
         squeeze=not placement.share_a_host(view.members),
         compares=view.writer.record.rereads >= MOST_REREADS,
