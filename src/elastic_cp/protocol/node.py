@@ -14,6 +14,7 @@ from elastic_cp.protocol.assignment import messages as reassigning
 from elastic_cp.protocol.assignment import momentum, range_transfer
 from elastic_cp.protocol.changes import messages as changes
 from elastic_cp.protocol.changes.add import changed_files
+from elastic_cp.protocol.changes.head_start import HeadStart, OpenAhead
 from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.changes.verdicts import cut_times, late_options, lost_zeros, speller
@@ -106,6 +107,7 @@ class Roles:
         labeller, summing = Labeller(session, shuffler, drafts), sums.Summing(session, shuffler)
         serving, working, keeping = Serving(session), Working(session), Keeping(session)
         searching, rewriting = Searching(session, searches), Rewriting(session, parts, drafts)
+        ahead = HeadStart(session, parts, rewriting)
         self._repeatable: dict[type, Handler] = {
             search.GetExcerpt: searching.excerpt,
             search.GetPackedExcerpt: searching.packed_excerpt,
@@ -149,7 +151,7 @@ class Roles:
         }
         # Each runs once for each value of the named fields.
         self._once: dict[type, tuple[Handler, tuple[str, ...]]] = {
-            load.Prepare: (lambda request: shuffler_for(request).prepare(request), ("of_keys", "run")),
+            load.Prepare: (lambda each: shuffler_for(each).prepare(ahead.noting(each)), ("of_keys", "run")),
             load.Shuffle: (lambda request: shuffler_for(request).shuffle(request), ("of_keys", "bundle")),
             load.Resend: (lambda each: shuffler_for(each).resend(each), ("of_keys", "split", "blocks")),
             load.CountLabels: (shuffler.count_labels, ()),
@@ -171,9 +173,13 @@ class Roles:
             ),
             PassOn: (functools.partial(pass_on, session), ("checksum",)),
             cell_counts.OpenCells: (functools.partial(cell_counts.open_cells, session, drafts), ("block",)),
-            OpenWindow: (lambda each: shuffler.fill(open_window(session, parts, drafts, each)), ("block",)),
+            OpenWindow: (
+                lambda each: shuffler.fill(open_window(session, parts, drafts, ahead.take, each)),
+                ("block",),
+            ),
+            OpenAhead: (ahead.open_ahead, ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
-            changes.Rewrite: (rewriting.rewrite, ("block",)),
+            changes.Rewrite: (ahead.rewrite, ("block",)),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
             late_options.FindMarkers: (
                 functools.partial(late_options.find_markers, session, parts),

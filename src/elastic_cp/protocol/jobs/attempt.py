@@ -5,12 +5,13 @@ import contextlib
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 
+from elastic_cp.protocol.changes import head_start
 from elastic_cp.protocol.changes.change_epoch import Changing
 from elastic_cp.protocol.changes.refresh import Refresh
 from elastic_cp.protocol.changes.verdicts import late_options
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, State
-from elastic_cp.protocol.core.tasks import now
+from elastic_cp.protocol.core.tasks import beside, now
 from elastic_cp.protocol.epochs import durability, job_lists
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.stragglers import HANDING_OVER_S
@@ -123,7 +124,8 @@ class Attempt:
             async with self._past_blind_machines():
                 if not self._spec.add:
                     return await self._changing.finish()
-                self._unfixed = await self._refresh.add(view, self._changing, self._spec)
+                with beside(head_start.give(view, self._changing, self._spec)):
+                    self._unfixed = await self._refresh.add(view, self._changing, self._spec)
                 self.inputs, self._changing = await located(view, self._unfixed), None
                 return await late_options.refuse_of_fit(view, self.inputs)
         if ranks.are_fitted(writer.record):

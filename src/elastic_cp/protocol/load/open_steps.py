@@ -7,6 +7,8 @@ import itertools
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
+from msgspec.structs import replace
+
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Spec
@@ -20,7 +22,7 @@ from elastic_cp.protocol.load.opener import OpenWindow
 from elastic_cp.protocol.load.sums import with_sums
 from elastic_cp.protocol.windows import progress, ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles
-from elastic_cp.protocol.windows.versions import tile_files
+from elastic_cp.protocol.windows.versions import holding_of, tile_files
 from elastic_cp.tensor.layout.grid import MOST_WANTED_BLOCKS, Grid
 from elastic_cp.tensor.scatter.row_format import RowFormat, Settling
 from elastic_cp.tensor.stored.window import Question
@@ -53,12 +55,8 @@ async def prepared(
     view: View, inputs: Inputs, grid: Grid, blocks: Iterable[int]
 ) -> Callable[[], Awaitable[object]]:
     """Readies the nodes. The function opens the placed blocks that they do not have from an earlier epoch."""
-    spec, holding = view.spec, inputs.sources[0].holding
-    placed = {block: view.blocks[block] for block in blocks}
-    assert holding is not None
-    form = with_sums(RowFormat(inputs.schema, grid, Settling.ADD_EQUALS, 1, 0), spec)
-    question = Question(holding, inputs.schema, spec.options, spec.settings.loss)
-    drafted, rows = shuffle_steps.drafted(view)[grid], shuffle_steps.rows_of(inputs)
+    spec, placed = view.spec, {block: view.blocks[block] for block in blocks}
+    (form, question), drafted = asked(inputs, spec, grid), shuffle_steps.drafted(view)[grid]
     lacking = [
         block
         for block, node in placed.items()
@@ -69,18 +67,34 @@ async def prepared(
     how = view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0
     prepare = Prepare(*how, squeeze=False, opens_ranges=True, shunned=stragglers.slowest(view))
     view.begin_loading()
-    _, (asked, files) = await both(
+    _, orders = await both(
         view.each(view.members, lambda _: prepare),
-        both(hand_out(view, due, question), _files_by_block(view, inputs, lacking)),
+        requests(view, inputs, form, question, lacking, shuffle_steps.rows_of(inputs)),
     )
     view.go_on("loading")
+    by_block = {own.block: own for own in orders}
 
     async def open_on(node: Member, own: list[int]) -> None:
         for block in own:
-            some, more = files[block]
-            await view.call(node, OpenWindow(view.epoch, block, form, asked, some, rows, more))
+            await view.call(node, by_block[block])
 
     return lambda: progress.showing(view, due, every(open_on(node, own) for node, own in due.items()))
+
+
+def asked(inputs: Inputs, spec: Spec, grid: Grid) -> tuple[RowFormat, Question]:
+    assert inputs.dataset is not None
+    schema = replace(inputs.schema, keeps_zeros=spec.settings.only_given)
+    form = with_sums(RowFormat(schema, grid, Settling.ADD_EQUALS, 1, 0), spec)
+    return form, Question(holding_of(inputs.dataset), schema, spec.options, spec.settings.loss)
+
+
+async def requests(
+    view: View, inputs: Inputs, form: RowFormat, question: Question, blocks: Sequence[int], rows: int
+) -> list[OpenWindow]:
+    handout, files = await both(
+        hand_out(view, by_node(view.blocks, blocks), question), _files_by_block(view, inputs, blocks)
+    )
+    return [OpenWindow(view.epoch, at, form, handout, some, rows, more) for at, (some, more) in files.items()]
 
 
 async def _files_by_block(

@@ -1,9 +1,13 @@
 """A node's part in loading from a dataset: opening a block from the tiles of its range."""
 
+import dataclasses
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.tasks import both, few_at_a_time
 from elastic_cp.protocol.epochs.handouts import Handout, received
@@ -37,11 +41,22 @@ class OpenWindow(Request[None], frozen=True):
     """In the place of `files`: those of the block and its neighbours."""
 
 
-async def open_window(session: Session, parts: Parts, drafts: Drafts, request: OpenWindow) -> None:
+Ahead = Callable[[OpenWindow, Question], Awaitable[tuple[Opened, Unsent] | None]]
+"""Gives the block if it was begun before it was asked for."""
+
+
+async def files_of(session: Session, request: OpenWindow) -> tuple[LocatedTiles, ...]:
+    if not request.shared_files:
+        return request.files
+    files = await received(session, request.shared_files, list[LocatedTiles])
+    return ranges.meeting(files, request.block, request.form.grid.blocks)
+
+
+async def open_window(
+    session: Session, parts: Parts, drafts: Drafts, ahead: Ahead, request: OpenWindow
+) -> None:
     question = await received(session, request.question, Question)
-    if request.shared_files:
-        files = await received(session, request.shared_files, list[LocatedTiles])
-        request = replace(request, files=ranges.meeting(files, request.block, request.form.grid.blocks))
+    request = replace(request, files=await files_of(session, request))
     read = [[(file.name, file.stored.checksum) for file in own.tiles.named()] for own in request.files]
     key = (
         request.block,
@@ -53,6 +68,8 @@ async def open_window(session: Session, parts: Parts, drafts: Drafts, request: O
     pool = session.pool_for_loading(request.form.grid, request.rows)
 
     async def open_anew() -> tuple[Opened, Unsent]:
+        if found := await ahead(request, question):
+            return found
         async with parts.holding_small(request.files):
             return await open_block(session, parts, request, question)
 
@@ -64,8 +81,13 @@ async def open_window(session: Session, parts: Parts, drafts: Drafts, request: O
 
 
 async def open_block(
-    session: Session, parts: Parts, request: OpenWindow, question: Question
+    session: Session,
+    parts: Parts,
+    request: OpenWindow,
+    question: Question,
+    cancelled: Mapping[str, Array] = {},
 ) -> tuple[Opened, Unsent]:
+    """`cancelled` has, by file, rows that its list may yet lack."""
     form, compute = request.form, session.threads.compute
     ends, columns = bounds(request.block, form.grid.blocks), question.read_columns
     opening = (
@@ -73,6 +95,9 @@ async def open_block(
         for own in request.files
     )
     files = await few_at_a_time(opening, FILES_AT_ONCE)
+    for at, own in enumerate(request.files):
+        if (rows := cancelled.get(own.file.name)) is not None:
+            files[at] = dataclasses.replace(files[at], cancelled=np.union1d(files[at].cancelled, rows))
     window = await compute(lambda: Window(question, files))
     most_rows = sum(file.index.rows_between(*ends) for file in files)
     pool = session.pool_for_loading(form.grid, most_rows * form.grid.blocks)

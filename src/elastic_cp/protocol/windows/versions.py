@@ -64,14 +64,11 @@ def window_of(
         date_column.require_outages_dated(schema, read.schema, dataset.options, given.dated_by)
     if is_fit and date_column.looks_at_unfitted(schema, replace(given, dated_by=options.dated_by)):
         schema = date_column.with_unfitted(schema, read.schema)
-    margin = options.day_starts_s != read.options.day_starts_s
-    first, last = day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin
+    holding = holding_of(read)
     by_week = _dated_column(schema) in (None, _dated_column(read.schema))
     options = options if by_week else replace(options, emptied=())
-    # Another column may put any week's rows in the period.
-    has_period = options.since or options.until
-    reads_all = not by_week or schema.rival_dates or schema.unfitted_dates
-    _refuse_unloaded(dataset, options, range(first, last + 1) if by_week else None)
+    has_period, days = options.since or options.until, days_read(holding, schema, options)
+    _refuse_unloaded(dataset, options, _period(holding, options) if by_week else None)
     skipped = set(absent) if by_week and (has_period or schema.dated_mode) else set()
     sources = tuple(
         Source(
@@ -86,17 +83,37 @@ def window_of(
             tiles=own,
         )
         for own in dataset.tile_files
-        if own not in skipped
-        and (reads_all or own.is_undated or (own.first_day <= last and first <= own.last_day))
+        if is_read(own, days) and not (skipped and own in skipped)
     )
     if not sources or (has_period and all(own.is_undated for own in tile_files(sources))):
-        days = sorted(dataset.rows_by_day)
-        has = f"its dates are {date_of(days[0])} to {date_of(days[-1])}" if days else "it is empty"
+        held = sorted(dataset.rows_by_day)
+        has = f"its dates are {date_of(held[0])} to {date_of(held[-1])}" if held else "it is empty"
         raise InputError(f"{PREFIX}{name}: there are no entries to fit; {has}")
     is_filtered = any(own.where or own.leave_out for own in (options, read.options))
     counts = unstored.for_job(read.counts, read.schema, schema, options, is_filtered=is_filtered)
     counts = replace(counts, uncounted=counts.uncounted | {UNDATED}) if skipped else counts
     return Inputs(sources, schema, dataset=replace(read, counts=counts)), options
+
+
+def holding_of(read: VersionRead) -> Holding:
+    return Holding(read.name, read.schema, read.long_mode, read.options.day_starts_s)
+
+
+def days_read(dataset: Holding, schema: Schema, options: InputOptions) -> range | None:
+    """None for all, since another column may put any week's rows in the period."""
+    by_week = _dated_column(schema) in (None, _dated_column(dataset.schema))
+    return (
+        _period(dataset, options) if by_week and not (schema.rival_dates or schema.unfitted_dates) else None
+    )
+
+
+def is_read(file: TileFile, days: range | None) -> bool:
+    return days is None or (file.first_day < days.stop and days.start <= file.last_day) or file.is_undated
+
+
+def _period(dataset: Holding, options: InputOptions) -> range:
+    margin = options.day_starts_s != dataset.day_starts_s
+    return range(day_of(options.since or date.min) - margin, day_of(options.until or date.max) + margin + 1)
 
 
 def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: range | None) -> None:
@@ -116,9 +133,8 @@ def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: rang
 
 def readable(inputs: Inputs, inventory: Inventory) -> Inputs:
     """The holders of a dataset's files can read them as they would uploads. The ledger is spared that."""
-    read = inputs.dataset
-    assert read is not None
-    holding = Holding(read.name, read.schema, read.long_mode, read.options.day_starts_s)
+    assert inputs.dataset is not None
+    holding = holding_of(inputs.dataset)
 
     def completed(source: Source, tiles: TileFile) -> Source:
         file, listed = tiles.file, tiles.cancelled
