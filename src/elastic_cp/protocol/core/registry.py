@@ -200,6 +200,19 @@ class _Draft:
         self.expected[key] = PRESENT if await self._fetch(key) else 0
         return bool(self.expected[key])
 
+    async def job(self, job: str) -> JobRecord | None:
+        """As `Registry.job`."""
+        if found := await self.read(f"jobs/{job}", JobRecord):
+            return found
+        return JobRecord.of_deleted(job) if await self.is_deleted(job) else None
+
+    async def is_deleted(self, job: str) -> bool:
+        return _is_on(await self.read(_page_of(job), str), job)
+
+    async def enter_as_deleted(self, job: str) -> None:
+        page = await self.read(key := _page_of(job), str) or "\n"
+        self.values[key] = page if _is_on(page, job) else f"{page}{job}\n"
+
     async def page(self, ticket: Ticket) -> Page:
         return await self.read(tickets.key_of(ticket.page), Page) or Page()
 
@@ -343,19 +356,31 @@ class Registry:
     async def create_job(self, record: JobRecord, ticket: Ticket | None = None) -> JobRecord:
         if isinstance(found := (await self.create_jobs([record], [ticket]))[0], InputError):
             raise found
+        assert found is not None
         return found
 
     async def create_jobs(
-        self, records: Sequence[JobRecord], given: Sequence[Ticket | None] = ()
-    ) -> list[JobRecord | InputError]:
-        """JOBS_AT_ONCE at most. An id that is or was in use is not written, and gives the record it has."""
+        self,
+        records: Sequence[JobRecord],
+        given: Sequence[Ticket | None] = (),
+        room: Callable[[JobRecord], Awaitable[int]] | None = None,
+    ) -> list[JobRecord | InputError | None]:
+        """JOBS_AT_ONCE at most. An id that is or was in use is not written, and gives the record it has.
+
+        `room` says how many jobs of that kind the ledger has room for. One that is left over gives None.
+        """
         records = [_without_new_labels(replace(record, is_bare=True)) for record in records]
 
-        async def create(draft: _Draft, record: JobRecord, ticket: Ticket | None) -> JobRecord | InputError:
-            if found := await draft.read(key := f"jobs/{record.id}", JobRecord):
+        async def create(
+            draft: _Draft, record: JobRecord, ticket: Ticket | None
+        ) -> JobRecord | InputError | None:
+            if found := await draft.job(record.id):
                 return found
-            if _is_on(await draft.read(_page_of(record.id), str), record.id):
-                return JobRecord.of_deleted(record.id)
+            turn = (
+                await draft.read("turn", int) or 0
+            )  # First, so that any job which the count misses undoes this.
+            if room and await room(record) <= sum(key.startswith("jobs/") for key in draft.values):
+                return None
             if ticket:
                 try:
                     await draft.require(ticket)
@@ -363,16 +388,26 @@ class Registry:
                     return refusal
                 is_spent = ticket.spends and not record.uploading
                 await draft.put_stub(ticket, Stub(ticket.attempt, record.id, is_spent))
-            draft.values["turn"] = turn = (await draft.read("turn", int) or 0) + 1
-            draft.values[key] = record = replace(record, turn=turn)
+            draft.values["turn"] = turn + 1
+            draft.values[f"jobs/{record.id}"] = record = replace(record, turn=turn + 1)
             return record
 
-        async def plan(draft: _Draft) -> list[JobRecord | InputError]:
+        async def plan(draft: _Draft) -> list[JobRecord | InputError | None]:
             if any(given):  # Side by side, since the mirror lacks them.
                 await every(map(draft.page, filter(None, given)))
             return [await create(draft, *pair) for pair in itertools.zip_longest(records, given)]
 
         return await self._transact("turn", plan)
+
+    async def bar_job(self, job: str) -> JobRecord:
+        """Enters an id as deleted unless it has a record, so that no late write can create the job."""
+
+        async def plan(draft: _Draft) -> JobRecord:
+            if (found := await draft.job(job)) is None:
+                await draft.enter_as_deleted(job)
+            return found or JobRecord.of_deleted(job)
+
+        return await self._transact("deleted/", plan)
 
     async def delete_jobs(
         self,
@@ -388,15 +423,14 @@ class Registry:
             deleted = []
             for job in jobs:
                 record = await draft.read(f"jobs/{job}", JobRecord)
-                page = await draft.read(key := _page_of(job), str) or "\n"
                 if (record.ended or not only_ended) if record else job in strays:
                     await draft.require(ticket)
                     draft.values |= {f"jobs/{job}": None, f"inputs/{job}/": None}
-                    draft.values[key] = page = page if _is_on(page, job) else f"{page}{job}\n"
+                    await draft.enter_as_deleted(job)
                     if record and (timing := record.erased().timing):
                         timings = await draft.read("timings", list[Timing]) or []
                         draft.values["timings"] = [*timings, timing][-REMEMBERED_TIMINGS:]
-                deleted += [job] * _is_on(page, job)
+                deleted += [job] * await draft.is_deleted(job)
             return deleted
 
         return await self._transact("deleted/", plan)
@@ -419,7 +453,7 @@ class Registry:
 
         async def plan(draft: _Draft) -> JobRecord:
             if (record := await draft.read(key := f"jobs/{job}", JobRecord)) is None:
-                if not _is_on(await draft.read(_page_of(job), str), job):
+                if not await draft.is_deleted(job):
                     raise InputError(f"there is no job {job}")
                 change(record := JobRecord.of_deleted(job))
             elif (new := once(record)) is not record:

@@ -25,6 +25,7 @@ from elastic_cp.protocol.core.ports import Member, Party, Request
 from elastic_cp.protocol.core.records import JobRecord, Source
 from elastic_cp.protocol.core.tasks import Signal, first, now
 from elastic_cp.protocol.core.zones import Topology
+from elastic_cp.protocol.epochs.entrance import Entrance
 from elastic_cp.protocol.epochs.fairness import PLACES_A_NODE, Ticket, Turns, are_alike, has_place
 from elastic_cp.protocol.nodes.membership import SPARE_AFTER_S, Membership
 from elastic_cp.tensor.layout.needs import Memory
@@ -161,9 +162,9 @@ class Claim:
     why_queued: str | None = None
     is_asleep: bool = False
     blames: str | None = None
-    """The stalled job that its record says it waits for."""
+    """The stall that its record shows while it waits, which is another job's or the cluster's."""
     is_to_blame: str | None = None
-    """While it sleeps: the one that a job ahead of it blames."""
+    """While it sleeps: the one that a job ahead of it shows."""
     woken: Signal = field(default_factory=Signal)
     denied_bytes: int = 0
     """The most that it wanted on a host when it last lost its share. The next may have other hosts."""
@@ -239,7 +240,9 @@ class Allocation:
         self._parked: dict[str, Mapping[str, int]] = {}
         """By job and host: the memory that a job has left its blocks in, without a place in the line."""
         self._freed = Signal()
-        self._turns = Turns()
+        self._turns, self._entrance = Turns(), Entrance()
+        self._asking: list[Claim] = []
+        """The waiting jobs that are awake."""
         self._in_order = -1, list[Member]()
         """A generation of the membership, and its usable nodes by copyset."""
         self._sorting: asyncio.TimerHandle | None = None
@@ -251,6 +254,12 @@ class Allocation:
         self.in_turn = asyncio.Lock()
         """Held while a share is written to the ledger."""
 
+    async def enter(self, claim: Claim) -> None:
+        """Joins the line. A job that has had its turn does so at once, or others would take its nodes."""
+        if claim.record.id not in self._line and not claim.record.workers:
+            await self._entrance.enter(claim.record.id, claim.ticket.party)
+        self.join(claim)
+
     def join(self, claim: Claim) -> None:
         if claim.record.id not in self._line:
             self._turns.enter(claim.ticket, self._tickets())
@@ -259,6 +268,7 @@ class Allocation:
 
     def leave(self, claim: Claim) -> None:
         self._line.pop(claim.record.id, None)
+        self._entrance.clear(claim.record.id)
         claim.share, claim.waits, claim.why_queued, claim.memory = None, False, None, {}
         claim.is_asleep, claim.blames = False, None
         self._freed.notify()
@@ -308,6 +318,10 @@ class Allocation:
     def is_empty(self) -> bool:
         return not self._line
 
+    def has_only_stalled_jobs(self) -> bool:
+        """Those with a stall of their own have stepped aside."""
+        return all(each.blames for each in self._line.values())
+
     def holds_up_others(self, job: str) -> bool:
         return bool(self._line.keys() - {job})
 
@@ -316,7 +330,7 @@ class Allocation:
         until, places = self._places
         if now() < until and claim.record.id in self._line:
             return places.get(claim.record.id, len(places) + 1)
-        served = {each.ticket.party for each in self._line.values() if each.share}
+        served = self._served()
         rounds, expected = Counter[Party](), {}
         for each in sorted((self._line | {claim.record.id: claim}).values(), key=attrgetter("order")):
             if each is claim or not each.share:
@@ -331,7 +345,7 @@ class Allocation:
     def stalled_holder(self, claim: Claim) -> str | None:
         """A job that this one waits for, if all that it may wait for are stalled. Sums end by themselves."""
         holders = [each for each in self._line.values() if each.share and not each.loan]
-        most = sum(node.works for node in self._members.usable())
+        most = self._most()
         if _is_large(claim, most):
             holders = [each for each in holders if _is_large(each, most)] or holders
         return holders[0].record.id if holders and all(each.is_stalled for each in holders) else None
@@ -348,7 +362,7 @@ class Allocation:
         return self._line[job].wants_all
 
     def is_large(self, claim: Claim) -> bool:
-        return _is_large(claim, sum(node.works for node in self._members.usable()))
+        return _is_large(claim, self._most())
 
     def is_counted(self, job: str) -> bool:
         return self._line[job].is_counted
@@ -400,6 +414,7 @@ class Allocation:
     def take(self, claim: Claim) -> Share | None:
         """The nodes for the job's next epoch, unless it must wait. It keeps those that it had."""
         claim.has_asked = True
+        self._entrance.clear(claim.record.id)
         everyone = Share.of_all(self._members.usable())
         passed_over = self.passed_over(claim.record.id)
         most = len(everyone.workers) - len(passed_over)
@@ -445,6 +460,7 @@ class Allocation:
             claim.why_queued = why or (None if self._has_room(claim) else NO_MEMORY)
             claim.waits = claim.why_queued is not None
             if claim.waits:
+                self._sleep_if_behind(claim)
                 return None
             claim.is_asleep, claim.began_at = False, now()
             self._turns.start(claim.ticket, self._tickets())
@@ -461,6 +477,12 @@ class Allocation:
             claim.share = claim.share.with_fallback_nodes(fallback_nodes)
         claim.used.update(node.id for node in claim.share.members)
         return claim.share
+
+    def hold_back(self, claim: Claim) -> None:
+        """As a `take` in vain, for a job that no nodes would help."""
+        claim.waits = True
+        self._entrance.clear(claim.record.id)
+        self._sleep_if_behind(claim)
 
     def lend(self, request: Borrow) -> Loan:
         """The ledger knows nothing of a loan, so it ends by itself when its client has gone."""
@@ -482,7 +504,8 @@ class Allocation:
     async def until_worth_asking(self, claim: Claim) -> None:
         """Or until a sleeping job has a stall to show, or to take back."""
         self._sort_soon()
-        await self.until_changed()
+        if not claim.is_asleep:
+            await self.until_changed()
         await claim.woken.until(lambda: not claim.is_asleep or claim.is_to_blame != claim.blames)
 
     def _sort_soon(self) -> None:
@@ -491,24 +514,37 @@ class Allocation:
 
     def _sort(self) -> None:
         """Says which waiting jobs sleep. If all asked, each change would cost the square of their number."""
-        self._sorting, line = None, self._line.values()
-        most = sum(node.works for node in self._members.usable())
-        served = {each.ticket.party for each in line if each.share}
-        asking: list[Claim] = []
-        for claim in sorted(
-            (each for each in line if each.waits and not each.share), key=attrgetter("order")
-        ):
-            ahead = None
-            if len(asking) >= FIRST_IN_LINE and claim.is_queueing:
-                queueing = (each for each in asking if each.is_queueing)
-                ahead = next((each for each in queueing if _is_before(each, claim, served, most)), None)
-            claim.is_asleep = ahead is not None
-            if ahead:
-                claim.why_queued, claim.is_to_blame = _whose_turn_is_first(ahead), ahead.blames
-            else:
-                asking.append(claim)
-            if not ahead or claim.is_to_blame != claim.blames:
+        self._sorting, self._asking = None, []
+        most, served = self._most(), self._served()
+        for claim in sorted(filter(_is_waiting, self._line.values()), key=attrgetter("order")):
+            self._judge(claim, self._asking, served, most)
+            if not claim.is_asleep or claim.is_to_blame != claim.blames:
                 claim.woken.notify()
+
+    def _sleep_if_behind(self, claim: Claim) -> None:
+        """A newcomer does not stay awake until the next `_sort`, or hundreds would be awake together."""
+        self._asking = [each for each in self._asking if _is_waiting(each)]
+        if all(each is not claim for each in self._asking):
+            earlier = [each for each in self._asking if each.order < claim.order]
+            self._judge(claim, earlier, self._served(), self._most())
+
+    def _judge(self, claim: Claim, earlier: list[Claim], served: set[Party], most: int) -> None:
+        """`earlier` are those before it in the line that ask."""
+        ahead = None
+        if len(earlier) >= FIRST_IN_LINE and claim.is_queueing:
+            queueing = (each for each in earlier if each.is_queueing)
+            ahead = next((each for each in queueing if _is_before(each, claim, served, most)), None)
+        claim.is_asleep = ahead is not None
+        if ahead:
+            claim.why_queued, claim.is_to_blame = _whose_turn_is_first(ahead), ahead.blames
+        else:
+            self._asking.append(claim)
+
+    def _most(self) -> int:
+        return sum(node.works for node in self._members.usable())
+
+    def _served(self) -> set[Party]:
+        return {each.ticket.party for each in self._line.values() if each.share}
 
     async def until_changed(self) -> None:
         await first(self._freed.wait(LONGEST_PAUSE_S), self._members.changed.wait())
@@ -572,6 +608,10 @@ def block_count(record: JobRecord, workers: int, rows: int, *, spread_out: bool 
     teams = min(len(record.ranks), workers // SMALLEST_TEAM)
     wanted = max(teams * SMALLEST_TEAM if teams > 1 else 4, useful)
     return min(workers, wanted, bounds.most_blocks(len(record.ranks)))
+
+
+def _is_waiting(claim: Claim) -> bool:
+    return claim.waits and not claim.share
 
 
 def _jobs_by_node(claims: Sequence[Claim]) -> Counter[str]:

@@ -59,6 +59,7 @@ MOST_FRUITLESS_EPOCHS = 10
 QUEUE_PHASE = "queue"
 """Time spent in it is not the job's."""
 
+TOO_FEW_MACHINES = "a job needs nodes on two machines, and {} can be used"
 _ZONES = "zones: "
 _SPREAD = f"{_ZONES}files are saved in two again"
 
@@ -427,7 +428,7 @@ class View:
         record, me = self.writer.record, self.cluster.host.me
         machines = {member.machine for member in self.members}
         if len(machines) < 2 or not self.workers:
-            raise Stall(f"a job needs nodes on two machines, and {len(machines)} can be used")
+            raise Stall(TOO_FEW_MACHINES.format(len(machines)))
         copies = placement.copy_count(self.members)
         layout_epoch = record.layout.epoch if record.layout else self.epoch.number
 

@@ -268,6 +268,10 @@ class Catalog:
     async def confirm(self, since: int | None = None) -> None:
         """Returns once `records` has every write that ended before that moment of the mirror, or now."""
         await self._registry.confirm(since)
+        await self.catch_up()
+
+    async def catch_up(self) -> None:
+        """With the mirror."""
         if self._generation != self._registry.mirror.generation:
             await self.scan()
 

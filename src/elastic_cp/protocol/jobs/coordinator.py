@@ -74,7 +74,8 @@ class Coordinator:
         self._attempt: Attempt | None = None
         self._stalls = Stalls(self._writer)
         self._watch = Watch(self._stalls)
-        self._failure = None if record.state == "queued" or self._is_handed_over(record) else COORDINATOR_LOST
+        has_lost_nothing = record.state == "queued" or not record.epoch or self._is_handed_over(record)
+        self._failure = None if has_lost_nothing else COORDINATOR_LOST
         """Why the last epoch ended, unless that was planned."""
         self._earned: dict[int, State | None] = (
             {record.rank: "converged"} if record.spec and record.spec.assigns else {}
@@ -169,7 +170,8 @@ class Coordinator:
             if await claims.change_ahead(self._cluster, writer.record):
                 self._cluster.allocation.leave(self._claim)
                 await claims.await_turn(self._cluster, writer)
-            self._cluster.allocation.join(self._claim)
+            with writer.idle():
+                await self._cluster.allocation.enter(self._claim)
             try:
                 await self._turn.take_first()
                 await self._raise_epoch(reason)

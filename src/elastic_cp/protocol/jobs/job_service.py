@@ -2,6 +2,7 @@
 
 Rules:
 - A write is answered once the ledger has it, and is safe to repeat at any leader.
+- Jobs are created only here, by a transaction that holds only if the queue has room for them.
 - A read is *vouched for* once the ledger has shown, after the request came, that the leader's copy is
   current. So a leader that was deposed, or has lost the ledger, passes nothing old for new.
 - No request goes through the queue or the history, except for a listing.
@@ -37,7 +38,7 @@ JOBS_A_PAGE = 128
 
 
 class JobService:
-    REQUESTS = (m.Submit, m.Amend, m.Delete, m.Look, m.ListJobs, m.ReadKey)
+    REQUESTS = (m.Submit, m.Withdraw, m.Amend, m.Delete, m.Look, m.ListJobs, m.ReadKey)
 
     def __init__(
         self,
@@ -50,10 +51,8 @@ class JobService:
         """`candidates` gives a few nodes that would know the next leader."""
         self._registry, self._catalog = registry, catalog
         self._progress, self._candidates, self._until_awake = progress, candidates, until_awake
-        self._submitted: deque[tuple[m.Submit, int, asyncio.Future[JobRecord]]] = deque()
+        self._submitted: deque[tuple[m.Submit, int, asyncio.Future[JobRecord | None]]] = deque()
         """Each with its size in the ledger."""
-        self._admitted: set[str] = set()
-        """Jobs that count toward the bound, and may not be in the catalog yet."""
         self._creating = asyncio.Lock()
         self._ends = deque([now()], ENDS_TO_WAIT_FOR)
 
@@ -70,6 +69,9 @@ class JobService:
                 return await self._read(request.key)
             case m.Submit():
                 return await _in_time(self._submit(request), WRITE_S)
+            case m.Withdraw():
+                found = await _in_time(self._registry.bar_job(request.record.id), WRITE_S)
+                return m.Admission.of(request.record, found)
             case m.Amend():
                 await self._require_readable(request.job)
                 return await _in_time(request.carry_out(self._registry), WRITE_S)
@@ -79,38 +81,33 @@ class JobService:
 
     async def _submit(self, request: m.Submit) -> m.Admission:
         record = request.record
-        catalog, job, size = self._catalog, record.id, len(encode(record))
+        size = len(encode(record))
         if (
             size > bounds.VALUE_BYTES // 2 or label_files.bare_job(record) != record
         ):  # It would fail its batch.
             raise InputError("the job's record is too large for the ledger, or has labels")
-        if not catalog.is_whole:
-            await catalog.changed.until(lambda: catalog.is_whole)
-        is_urgent = record.party.priority or record.change is not None
-        is_full = (
-            len(catalog.unended) + len(self._admitted) >= MOST_UNENDED_JOBS + MORE_FOR_URGENT_JOBS * is_urgent
-        )
-        if is_full and job not in self._admitted:
-            await catalog.confirm()  # An earlier leader may have accepted it.
-            if job not in catalog.records and job not in self._admitted:
-                return m.Admission("full", min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S))
-        created: asyncio.Future[JobRecord] = asyncio.get_running_loop().create_future()
+        created: asyncio.Future[JobRecord | None] = asyncio.get_running_loop().create_future()
         self._submitted.append((request, size, created))
-        self._admitted.add(job)
         try:
             async with self._creating:
                 while not created.done():
                     await self._create_some()
-            return m.Admission.of(record, created.result())
+            if found := created.result():
+                return m.Admission.of(record, found)
+            return m.Admission("full", min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S))
         finally:
             created.cancel()
-            self._admitted.discard(job)
+
+    async def _room(self, record: JobRecord) -> int:
+        await self._catalog.catch_up()
+        is_urgent = record.party.priority or record.change is not None
+        return MOST_UNENDED_JOBS + MORE_FOR_URGENT_JOBS * is_urgent - len(self._catalog.unended)
 
     async def _create_some(self) -> None:
         """Commits the oldest submissions together. If this is cancelled, the next caller takes them."""
         while self._submitted[0][2].done():
             self._submitted.popleft()
-        batch, size = list[tuple[m.Submit, asyncio.Future[JobRecord]]](), 0
+        batch, size = list[tuple[m.Submit, asyncio.Future[JobRecord | None]]](), 0
         for request, own_size, created in self._submitted:
             size += own_size
             if len(batch) == JOBS_AT_ONCE or (batch and size > BATCH_BYTES):
@@ -119,9 +116,8 @@ class JobService:
         # A batch must not be written for clients who have gone.
         gone = asyncio.wait([created for _, created in batch], return_when=asyncio.FIRST_COMPLETED)
         records, tickets = [own.record for own, _ in batch], [own.ticket for own, _ in batch]
-        found: Any = await first(self._registry.create_jobs(records, tickets), gone)
-        for (request, created), own in zip(batch, found, strict=True) if isinstance(found, list) else ():
-            self._admitted.discard(request.record.id)
+        found: Any = await first(self._registry.create_jobs(records, tickets, self._room), gone)
+        for (_, created), own in zip(batch, found, strict=True) if isinstance(found, list) else ():
             if not created.done():
                 created.set_exception(own) if isinstance(own, InputError) else created.set_result(own)
 

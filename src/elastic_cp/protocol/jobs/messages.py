@@ -105,8 +105,11 @@ class Submit(Request[Admission], frozen=True):
     record: JobRecord
     ticket: Ticket | None = None
 
-    async def carry_out(self, registry: Registry) -> Admission:
-        return Admission.of(self.record, await registry.create_job(self.record, self.ticket))
+
+class Withdraw(Request[Admission], frozen=True):
+    """Makes a refusal final. An earlier attempt that is still on its way creates the job first, or never."""
+
+    record: JobRecord
 
 
 class Amend(Request[JobRecord], frozen=True):

@@ -16,6 +16,7 @@ from elastic_cp.protocol.epochs.allocation import Claim, Share
 from elastic_cp.protocol.epochs.view import (
     MOST_FRUITLESS_EPOCHS,
     QUEUE_PHASE,
+    TOO_FEW_MACHINES,
     Blind,
     Cluster,
     JobWriter,
@@ -44,8 +45,9 @@ class Turn:
         The share and the dataset's pin go to the ledger in the write that raises the first epoch.
         """
         claim, writer, cluster = self._claim, self._writer, self._cluster
-        if writer.record.epoch or writer.record.state != "queued":
+        if writer.record.epoch:
             return
+        await writer.set_state("queued")  # Under the last leader it may have waited behind a stall.
         await cluster.members.changed.until(cluster.members.settled)
         if dataset := await self._dataset():
             claim.expected_rows = size_estimate.recorded_rows(dataset, writer.record)
@@ -53,7 +55,7 @@ class Turn:
         if not (dataset or claim.is_tiny) or cluster.allocation.is_large(claim):
             claim.expected_rows = math.inf
             return
-        if not await self.take():
+        if not await self._take_or_wait():
             await self.queue()
             await writer.set_state("queued")
             dataset = await self._dataset()
@@ -118,9 +120,8 @@ class Turn:
         before it makes the view, which judges later changes by the nodes that are usable then.
         """
         allocation, writer = self._cluster.allocation, self._writer
-        usable = self._cluster.members.usable()
-        if len({node.machine for node in usable}) < 2 and not (self._claim.share or self._has_extra_readers):
-            return Share.of_all(usable)  # It stalls on these, and takes no turn from a job that just has.
+        if self._lack():  # It stalls on these, and takes no turn from a job that just has.
+            return Share.of_all(self._cluster.members.usable())
         while share := self._just_taken() or allocation.take(self._claim):
             self._taken_in = self._cluster.members.generation
             workers = tuple(node.id for node in share.workers)
@@ -139,6 +140,18 @@ class Turn:
                     await writer.write(change)
         return share
 
+    async def _take_or_wait(self) -> Share | None:
+        """Without two machines a waiting job keeps its place, and spends no epoch on finding that out."""
+        if not self._lack():
+            return await self.take()
+        self._cluster.allocation.hold_back(self._claim)
+        return None
+
+    def _lack(self) -> str | None:
+        machines = len({node.machine for node in self._cluster.members.usable()})
+        is_short = machines < 2 and not (self._claim.share or self._has_extra_readers)
+        return TOO_FEW_MACHINES.format(machines) if is_short else None
+
     def _just_taken(self) -> Share | None:
         """A tiny job's share, while the nodes are the same. A choice goes through them all."""
         is_current = self._writer.deferral.lasts and self._taken_in == self._cluster.members.generation
@@ -153,17 +166,18 @@ class Turn:
         if writer.record.epoch and writer.record.fruitless_epochs <= MOST_FRUITLESS_EPOCHS:
             await writer.write(lambda record: replace(record, waited_in=record.epoch))
         allocation, claim, moved_at = self._cluster.allocation, self._claim, now()
-        share = await self.take()
+        share = None if claim.is_asleep else await self._take_or_wait()
         while share is None:
+            stall = claim.is_to_blame if claim.is_asleep else self._lack()
+            if not (holder := not (stall or claim.is_asleep) and allocation.stalled_holder(claim)):
+                moved_at = now()
+            elif claim.blames or now() - moved_at >= claims.QUEUE_STALLS_AFTER_S:
+                stall = f"waiting for job {holder}, which is stalled"
+            claim.blames = stall or claim.blames  # For as long as its record may show one.
+            await writer.set_state("stalled" if stall else "queued", stall)
+            claim.blames = stall
             await allocation.until_worth_asking(claim)
-            holder = claim.is_to_blame if claim.is_asleep else allocation.stalled_holder(claim)
-            if holder is None:
-                await writer.set_state("queued")
-                claim.blames, moved_at = None, now()
-            elif claim.is_asleep or now() - moved_at >= claims.QUEUE_STALLS_AFTER_S:
-                claim.blames = holder
-                await writer.set_state("stalled", f"waiting for job {holder}, which is stalled")
-            share = None if claim.is_asleep else await self.take()
+            share = None if claim.is_asleep else await self._take_or_wait()
         claim.blames = None
         writer.enter(phase)
         return share

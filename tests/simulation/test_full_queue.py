@@ -1,4 +1,4 @@
-"""Open bugs of a long or full queue. See journal/bugs/a-long-queue-under-faults.md."""
+"""A long or full queue under faults. See journal/bugs/a-long-queue-under-faults.md."""
 
 import asyncio
 import contextlib
@@ -9,10 +9,9 @@ from elastic_cp.errors import Busy
 from elastic_cp.protocol.epochs.allocation import Allocation
 from elastic_cp.protocol.jobs import job_service
 from tests.simulation import users
+from tests.simulation.scenarios import followers, stalled
 from tests.simulation.test_full_disks import small_jobs
 from tests.simulation.world import World
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a-long-queue-under-faults")
 
 BOUND = 3
 
@@ -41,6 +40,24 @@ def test_a_job_costs_a_new_leader_no_more_in_a_longer_queue(plant):
     assert looks_a_job(120) < 1.25 * looks_a_job(40)
 
 
+def test_without_a_second_machine_the_queue_shows_it_and_spends_no_epoch():
+    async def story(world):
+        await users.assembled(world)
+        jobs = [await users.submit(world, exchanges=200, submitter=f"u{at}") for at in range(50)]
+        await asyncio.sleep(5)
+        waiting = {job: own.epoch for job in jobs if (own := world.records[job]).state == "queued"}
+        for place in (away := followers(world)):
+            place.kill()
+        for job in waiting:
+            await stalled(world, job, "needs nodes on two machines")
+        assert waiting and all(world.records[job].epoch == epoch for job, epoch in waiting.items())
+        for place in away:
+            place.start()
+        await users.until(world, lambda: world.records[jobs[-1]].state == "queued")
+
+    small_jobs(4).run(story)
+
+
 def with_a_full_queue(story):
     async def whole(world):
         await users.assembled(world)
@@ -54,19 +71,23 @@ def with_a_full_queue(story):
 
 
 def test_a_job_that_is_refused_as_busy_never_appears():
-    """The way to the leader mends while the client's own commit is still on its way to the ledger."""
+    """The way to the leader mends after 10 s, or while a commit of the client's own is on its way."""
 
     async def story(world):
         mends, known, is_refused = [world.wires.cut([world.client], world.places)], set(world.records), False
 
+        def mend():
+            while mends:
+                mends.pop()()
+
         def delay_the_commit(key, _value):
             if key.startswith("jobs/") and key.removeprefix("jobs/") not in known:
-                while mends:
-                    mends.pop()()
+                mend()
                 return 10.0
             return None
 
         world.ledger.landings.append(delay_the_commit)
+        world.scheduler.after(10, mend)
         try:
             await users.submit(world)
         except Busy:
@@ -84,5 +105,20 @@ def test_the_bound_holds_for_a_client_that_is_cut_off_from_the_leader():
             with contextlib.suppress(Busy):
                 await users.submit(world)
         assert sum(not record.ended for record in world.records.values()) <= BOUND
+
+    with_a_full_queue(story)
+
+
+def test_a_refused_job_is_not_created_by_its_first_attempt_when_there_is_room_again():
+    async def story(world):
+        late, known = [10.0], set(world.records)
+        world.wires.delays.append(lambda flight: flight.kind == "Submit" and late and late.pop())
+        world.scheduler.after(1, lambda: world.ledger.stranded.append(world.leader))
+        with pytest.raises(Busy):
+            await users.submit(world)
+        world.ledger.stranded.clear()
+        await world.control.cancel(min(known))
+        await asyncio.sleep(20)
+        assert world.records.keys() == known
 
     with_a_full_queue(story)
