@@ -1,6 +1,6 @@
 """What the coordination of the weekly job costs on hundreds of one-core machines, in the simulator.
 
-    python benchmarks/rounds.py FOLDER [--machines 500] [--key] [--steps files add window refresh]
+    python benchmarks/rounds.py FOLDER [--machines 500] [--nodes 1] [--key] [--steps add window refresh]
 
 The production nodes fit real taps, but a hundredth of the usual rows. Each node's work takes as long in
 simulated time as it does on this computer, on one core of its own, and each message costs both ends some of
@@ -96,15 +96,15 @@ class OneCoreEach(loop.Scheduler):
 class Machines(World):
     """Without the checkers, which know only the tests' tensor."""
 
-    def __init__(self, count, folder):
+    def __init__(self, count, nodes, folder):
         with mock.patch("tests.simulation.world.Scheduler", OneCoreEach):
-            super().__init__(0, count)
-        self.folder, self.rounds, self.messages = folder, [], Counter()
+            super().__init__(0, count, nodes)
+        self.folder, self.machine_count, self.rounds, self.messages = folder, count, [], Counter()
         self.wires.latency_s, self.ledger.latency_s, self.watchers = LATENCY_S, LEDGER_S / 2, []
         self.checker.deleting = self.datasets.deleting = lambda _: None
         self.wires._carry = self._carry
         for place in self.places:
-            place.on_ledger_host, place.platter.latency_s = place in self.places[:3], 0.002
+            place.on_ledger_host, place.platter.latency_s = place in self.places[: 3 * nodes], 0.002
 
     def happen(self, *_):
         pass
@@ -164,7 +164,7 @@ class Machines(World):
     @contextlib.contextmanager
     def _surroundings(self):
         def own_paths(patterns, *_):
-            return [path for each in patterns for path in _shares(each, len(self.places))[self._machine()]]
+            return [path for each in patterns for path in _shares(each, self.machine_count)[self._machine()]]
 
         def read(_, key):
             return key != "seat" and f"ledger: read {key.partition('/')[0]}"
@@ -192,7 +192,7 @@ class Machines(World):
         with contextlib.ExitStack() as stack:
             for patch in patches:
                 stack.enter_context(mock.patch.object(*patch))
-            self.declare(on=tuple(place.machine for place in self.places))
+            self.declare(on=tuple(dict.fromkeys(place.machine for place in self.places)))
             yield
 
 
@@ -320,6 +320,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("--machines", type=int, default=500)
+    parser.add_argument("--nodes", type=int, default=1, help="on each machine, with a core each")
     parser.add_argument(
         "--steps", nargs="+", choices=("files", "add", "window", "refresh"), default=["add", "refresh"]
     )
@@ -329,7 +330,7 @@ def main():
     parser.add_argument("--log", action="store_true")
     args = parser.parse_args()
     args.folder.mkdir(parents=True, exist_ok=True)
-    prepare(args.folder, args.machines, WEEKS + args.steps.count("refresh"), args.key)
+    prepare(args.folder, args.machines * args.nodes, WEEKS + args.steps.count("refresh"), args.key)
     logging.basicConfig(level=logging.INFO if args.log else logging.WARNING)
     gc.disable()
 
@@ -340,7 +341,7 @@ def main():
         sys.stdout.flush()
         os._exit(0)  # Unwinding every node's tasks would take long.
 
-    world = Machines(args.machines, args.folder)
+    world = Machines(args.machines, args.nodes, args.folder)
     if "add" not in args.steps and (args.folder / "dataset").exists():
         world.load(args.folder / "dataset")
     world.run(story)
