@@ -121,3 +121,16 @@ def test_a_first_refresh_stores_the_column_that_dates_its_rows(cluster, tmp_path
     }
     cluster.refresh(tmp_path.name, write(tmp_path / "taps.csv", rows), 1, tmp_path / "out", **options)
     assert cluster.dataset(tmp_path.name).show().dates == (day(1), day(14))
+
+
+def test_a_refresh_does_not_begin_a_dataset_that_was_deleted_under_it(cluster, feed, tmp_path, monkeypatch):
+    """It has left out the options that only a first add takes."""
+    (dataset := cluster.dataset(tmp_path.name)).add(feed, modes=FITTED, key=KEY)
+
+    def then_deleted(*words, **more):
+        dataset.delete()
+        return divided(*words, **more)
+
+    monkeypatch.setattr("elastic_cp.client.api.refresh.divided", then_deleted)
+    with pytest.raises(InputError, match="the one that was meant has been deleted"):
+        cluster.refresh(dataset.name, feed, 2, tmp_path / "out", until=day(20), modes=FITTED, key=KEY, rank=2)

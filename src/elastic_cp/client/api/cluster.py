@@ -2,6 +2,7 @@
 
 import abc
 import contextlib
+import copy
 import functools
 import getpass
 import os
@@ -179,10 +180,11 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
             check_destination(out, overwrite)
         record = self._within(stall_timeout, lambda: self._control.registry.dataset(stored.name))
         of_add, of_fit = refresh.divided(given, earlier, is_first=not (record and record.exists))
+        life = str(record.deleted_in if record else 0)  # Those options suit no later dataset of its name.
         told = yes, no_key, equal_rows_are_usual, moved, reverts, settled_before
         change = change_of_add(stored.name, None if keep else since, *told)
         with stored._spec_of_add(data, change, of_add) as add:
-            job = self._submit(stored, rank, earlier, upload, stall_timeout, of_fit, add)
+            job = self._submit(stored, rank, earlier, upload, stall_timeout, of_fit, add, life)
         with telling_large_drops(), refresh.telling_what_is_kept(job):
             return job.finish(
                 out,
@@ -202,6 +204,7 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         stall_timeout: float | None,
         options: Options,
         add: Spec | None = None,
+        life: str | None = None,
     ) -> Job:
         earlier = warm_start if isinstance(warm_start, Result | None) else Result(warm_start)
         if earlier:
@@ -250,7 +253,7 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
             )
             sums = to_hand_on(earlier, reading.since, reading.until) if earlier and not assigned else None
             is_table = "from_memory" in add.notes if add else paths_in(data) is None
-            return self._send(spec, is_table or upload, stall_timeout, rows, sums)
+            return self._send(spec, is_table or upload, stall_timeout, rows, sums, life)
 
     def _send(
         self,
@@ -259,8 +262,13 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         stall_timeout: float | None,
         rows: tuple[Sequence[str], Mapping[str, EarlierRows]] | None = None,
         sums: Sums | None = None,
+        life: str | None = None,
     ) -> Job:
+        """`life` is that of the dataset which it is to change, as in `Control.dataset_life`."""
         control = self._control if stall_timeout is None else self._control.with_stall_timeout(stall_timeout)
+        if life and not control.meant:
+            control = copy.copy(control)
+            control.meant = life
         if not self.config.is_local:
             self._run(control.until_assembled())
         name, reader = named_by(spec.inputs), spec.add or spec
