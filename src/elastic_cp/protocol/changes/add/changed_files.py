@@ -18,11 +18,11 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.add import file_order, files_read_again
 from elastic_cp.protocol.changes.notes import Notes
-from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges, stored_steps
+from elastic_cp.protocol.changes.verdicts.stored_ranges import Cuts, OfRange, ask_ranges, visit_rows
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member, Request
 from elastic_cp.protocol.core.records import Source
-from elastic_cp.protocol.core.tasks import both, every
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
@@ -34,7 +34,6 @@ from elastic_cp.tensor.days.calendar import date_of, day_of
 from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored import facts, key_sums, schemas, sums
 from elastic_cp.tensor.stored.columns import columns_of, stored_form
-from elastic_cp.tensor.stored.file_reader import Portion
 from elastic_cp.tensor.stored.key_sums import Wanted
 from elastic_cp.tensor.stored.sums import Fate
 
@@ -216,18 +215,15 @@ async def sum_stored_rows(session: Session, parts: Parts, request: SumStoredRows
     summed, columns = await received(session, request.summed, Summed), range(len(columns_of(request.form)))
     totals, wanted = np.zeros(request.added, np.uint64), summed.wanted
     table = key_sums.empty(wanted.cells if wanted else 0)
-    files = await every(parts.open(own, list(columns)) for own in request.files)
 
-    def add(portions: Sequence[Portion], low: int, high: int) -> None:
-        for file, portion in zip(files, portions, strict=True):
-            for cut in portion.cuts(low, high):
-                (rows, keys, _), numbers = sums.of_cut(request.form, file, cut)
-                np.add.at(totals, numbers, rows)
-                if wanted:
-                    taken = np.flatnonzero(np.isin(numbers, summed.numbers))
-                    taken = taken[wanted.among(keys[taken])]
-                    key_sums.add(table, keys[taken], rows[taken])
+    def add(cuts: Cuts) -> None:
+        for file, cut in cuts:
+            (rows, keys, _), numbers = sums.of_cut(request.form, file, cut)
+            np.add.at(totals, numbers, rows)
+            if wanted:
+                taken = np.flatnonzero(np.isin(numbers, summed.numbers))
+                taken = taken[wanted.among(keys[taken])]
+                key_sums.add(table, keys[taken], rows[taken])
 
-    async for step in stored_steps(session, parts, request, files, list(columns)):
-        await session.threads.compute(partial(add, *step))
+    await visit_rows(session, parts, request, list(columns), add)
     return table if wanted else totals[summed.numbers]

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.verdicts.speller import merged, stored_cells
+from elastic_cp.protocol.changes.verdicts.speller import merged, visit_cells
 from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Request
@@ -89,8 +89,11 @@ def _with_lone_corrections(are_precise: Array, files: Sequence[Added]) -> Array:
 
 async def show_precision(session: Session, parts: Parts, request: ShowPrecision) -> np.ndarray:
     is_precise, doubt = np.zeros(request.added, np.bool_), request.doubt
-    async for _, cells in stored_cells(session, parts, request, [None]):
+
+    def look(_: int | None, cells: Sequence[pa.Array]) -> None:
         is_precise[as_numpy(cells[-1])[as_numpy(cells[doubt.column]) % doubt.tick != 0]] = True
+
+    await visit_cells(session, parts, request, [None], look)
     return np.packbits(is_precise)
 
 
@@ -98,7 +101,7 @@ async def find_cut_keys(session: Session, parts: Parts, request: FindCutKeys) ->
     sought, found = await received(session, request.sought, CutKeys), [Probes(), Probes()]
     search = sought.search
 
-    def look(cells: Sequence[pa.Array]) -> None:
+    def look(_: int | None, cells: Sequence[pa.Array]) -> None:
         def keys(are_taken: Array) -> list[pa.Array]:
             return [own.filter(as_arrow(are_taken)) for own in cells[:-1]]
 
@@ -114,6 +117,5 @@ async def find_cut_keys(session: Session, parts: Parts, request: FindCutKeys) ->
                 if (paired := search.respelled(probes, keys(is_theirs))).hashes:
                     found[at] |= paired - search.found(paired, keys(is_precise))
 
-    async for _, cells in stored_cells(session, parts, request, [None]):
-        await session.threads.compute(partial(look, cells))
+    await visit_cells(session, parts, request, [None], look)
     return found

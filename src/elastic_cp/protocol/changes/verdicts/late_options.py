@@ -10,11 +10,10 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges, stored_steps
+from elastic_cp.protocol.changes.verdicts.stored_ranges import Cuts, OfRange, ask_ranges, visit_rows
 from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile, VersionRead
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Inputs
-from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows.parts import Parts
@@ -26,7 +25,7 @@ from elastic_cp.tensor.input.columns.cells import missing_cells
 from elastic_cp.tensor.labelling.numerals import OF_MARKER, OF_THE_VALUE
 from elastic_cp.tensor.source import INSTANT, InputOptions, Numerals
 from elastic_cp.tensor.stored.columns import VALUE, VOID, as_values, columns_of, each, stored_form
-from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, Portion
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile
 from elastic_cp.tensor.stored.keys import keys_of
 from elastic_cp.tensor.stored.marked_times import MarkedTimes, marked_instants
 from elastic_cp.tensor.stored.row_matcher import compared_columns
@@ -105,7 +104,6 @@ async def find_markers(session: Session, parts: Parts, request: FindMarkers) -> 
     instants = {own: marked_instants(own, request.options) for own in schema.key if own.time_part == INSTANT}
     bits = {mode.name: bit_of(at) for at, mode in enumerate(schema.modes)}
     wanted = sorted({VALUE, VOID, *listed, *keyed, *timed, *(at + 1 for at in timed)})
-    files = await every(parts.open(own, wanted) for own in request.files)
 
     def has_marker(cells: pa.Array) -> bool:
         return len(cells) > 0 and missing_cells(cells, request.options, nan_is_empty=False) is not None
@@ -137,11 +135,8 @@ async def find_markers(session: Session, parts: Parts, request: FindMarkers) -> 
             )
             yield schema.value, has_marker(as_arrow(values))
 
-    def look(portions: Sequence[Portion], low: int, high: int) -> None:
-        for file, portion in zip(files, portions, strict=True):
-            for cut in portion.cuts(low, high):
-                found.update(name for name, is_marked in verdicts(file, cut) if is_marked)
+    def look(cuts: Cuts) -> None:
+        found.update(name for own in cuts for name, is_marked in verdicts(*own) if is_marked)
 
-    async for step in stored_steps(session, parts, request, files, wanted):
-        await session.threads.compute(partial(look, *step))
+    await visit_rows(session, parts, request, wanted, look)
     return sorted(found)

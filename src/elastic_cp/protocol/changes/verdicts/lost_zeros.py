@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.verdicts.speller import SearchSpellings, Sought, labels_by_row, merged
-from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges
+from elastic_cp.protocol.changes.verdicts.speller import SearchSpellings, Sought, merged
+from elastic_cp.protocol.changes.verdicts.stored_ranges import Cuts, OfRange, ask_ranges, visit_rows
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Request
 from elastic_cp.protocol.core.records import Inputs
@@ -27,6 +27,7 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.pairs import Doubt, Search, keeps_zeros_apart
 from elastic_cp.tensor.labelling.spellings import without_idle_zeros
 from elastic_cp.tensor.source import Mode, Seen
+from elastic_cp.tensor.stored.columns import FILE, columns_of, each
 from elastic_cp.tensor.stored.range_rewrite import Plan
 
 _PADDED = "^0[0-9]+$"
@@ -79,15 +80,18 @@ async def refuse(
 async def show_zeros(session: Session, parts: Parts, request: ShowZeros) -> np.ndarray:
     bare = without_idle_zeros((await received(session, request.padded, Labels)).to_arrow().cast(pa.string()))
     places = np.zeros(request.added[1], np.uint16)
+    name, columns = request.form.schema.modes[request.mode].name, columns_of(request.form)
+    listed = [at for at, own in enumerate(columns) if own.role == "label" and own.name == name]
 
-    def note(labels: Labels, codes: np.ndarray, files: np.ndarray) -> None:
-        texts = labels.to_arrow().cast(pa.string())
-        own = as_numpy(pc.index_in(texts, bare).fill_null(-1)) + 1
-        own[as_numpy(pc.match_substring_regex(texts, _PADDED))] = _HAS_ZEROS
-        np.maximum.at(places, files, own.astype(np.uint16)[codes])
+    def note(cuts: Cuts) -> None:
+        for file, cut in cuts:
+            texts = (file.lists[listed[0]] if listed else cut.labels).to_arrow().cast(pa.string())
+            own = (as_numpy(pc.index_in(texts, bare).fill_null(-1)) + 1).astype(np.uint16)
+            own[as_numpy(pc.match_substring_regex(texts, _PADDED))] = _HAS_ZEROS
+            own = own[each(cut.numbers(listed[0]), cut.size)] if listed else np.repeat(own, cut.lengths)
+            np.maximum.at(places, each(cut.numbers(FILE), cut.size), own)
 
-    async for rows in labels_by_row(session, parts, request, request.mode):
-        await session.threads.compute(partial(note, *rows))
+    await visit_rows(session, parts, request, [*listed, FILE], note)
     return places[request.added[0] :]
 
 

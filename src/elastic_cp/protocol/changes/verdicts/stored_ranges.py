@@ -1,23 +1,25 @@
 """Questions about a dataset's stored rows, of which each node answers for one range of hashes."""
 
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 import msgspec
 
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Epoch, Member, Request
+from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.file_reader import OpenFile, Portion, rows_like, steps
+from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, cuts_of, rows_like, steps
 from elastic_cp.tensor.stored.range_rewrite import STEP_ROWS
 from elastic_cp.tensor.stored.rows import bounds
 
 T = TypeVar("T")
+Cuts: TypeAlias = Iterable[tuple[OpenFile, Cut]]
 ROWS_READ_AT_ONCE = 1 << 21
 
 
@@ -46,14 +48,16 @@ async def ask_ranges(
     )
 
 
-async def stored_steps(
-    session: Session, parts: Parts, request: OfRange, files: Sequence[OpenFile], columns: list[int]
-) -> AsyncIterator[tuple[Sequence[Portion], int, int]]:
-    """A portion of each file, with a range of hashes within them."""
+async def visit_rows(
+    session: Session, parts: Parts, request: OfRange, columns: list[int], look: Callable[[Cuts], None]
+) -> None:
+    """Calls `look` in a thread for each step of the range's hashes, with its rows of all files."""
+    files = await every(parts.open(own, columns) for own in request.files)
+    wanted = [(*own, columns) for own in zip(request.files, files, strict=True)]
     ends, tiles = bounds(request.block, request.form.grid.blocks), [own.tiles for own in request.files]
     for span in steps(*ends, rows_between(tiles, *ends), ROWS_READ_AT_ONCE):
-        wanted = [(*own, columns) for own in zip(request.files, files, strict=True)]
         portions = await parts.portions(wanted, *span, session.pool)
         at_once = await session.threads.compute(partial(rows_like, STEP_ROWS, portions))
-        for low, high in steps(*span, rows_between(tiles, *span), at_once):
-            yield portions, low, high
+        for step in steps(*span, rows_between(tiles, *span), at_once):
+            cuts = ((files[at], cut) for at, cut in cuts_of(enumerate(portions), *step))
+            await session.threads.compute(partial(look, cuts))
