@@ -106,7 +106,7 @@ All other corrections into dropped days pass. Those that may be old are refused 
 | The add | One history | The other | So |
 |---|---|---|---|
 | Moves a tap into a day that was dropped before the tap came | The row is new. | It was among the dropped rows, and the tap corrected it. | It counts, [unless something suggests an old copy](bugs/ordinary-events-stopped-a-dataset.md). |
-| Replaces a row of a day without hashes, after `--settled-before` | A correction | An old file | The user has said that it counts. |
+| Replaces a row of a day without hashes, after `--settled-before` | A correction | An old file | The user has said that it counts. It is [asked about](bugs/settled-days-had-no-guard.md) if it mostly repeats a corrected file. |
 | Has a file that sorts after a feed's vanished folder | The feed's next file | A late file of the feed, which has moved | It counts, as in a fit of those paths. `--moved` says otherwise, and `--order COLUMN` is immune. |
 | With `--order COLUMN`, has a new key on a kept day | A late row | Its correction came first, and was dropped. | It counts, as D3 says. |
 

@@ -12,14 +12,32 @@
 
 **Cost.** A keyed add that does not name a hidden file's folder lists the files that match it. This was not timed.
 
-**What stays.** The question is asked only while no stored name lies between the two. So if the hidden file is gone, and a first late file that corrects nothing has been stored in the gap, a second late one after it counts as the later.
-
 **Tests.** The three in `tests/cli/test_known_files.py` whose names end with `an_erasure_has_hidden`, `hidden_its_files_name` and `that_was_incomplete`.
 
 **A leak in this fix.** A refused unload named a changed file by the words that it had just found, so the erased id was in the reason of that job. The refusal now keeps them hidden.
 The next find was the same leak in a refused add, so mending one message had been wrong. Every refusal of a change now has a star for each erased label in its paths. That includes paths which the user has just named,
 since the job keeps its refusal. `test_a_refused_add_keeps_the_name_that_it_has_looked_up_hidden` shows it.
 
-**Open.** With `--order added`, a corrected file from which an erased rider was edited out counts as new if it has grown, as by CRLF. Its rows without a key then count twice as incomplete.
-
 **What that costs.** A label as short as `b` also takes that word out of a refusal, so a test that erased it had to give its file another name than `b.parquet`.
+
+## Three more, from those fixes
+
+A model-run tester found the first two, and the third was known. None needs a fault.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A hidden file was gone. A first late file corrected nothing and was stored. A second late one then undid 50 corrections unasked. | Any stored name between the two ended the question, although the first late file's own place was only a guess. | A hidden name notes its *followers*: the next name at the time of hiding, and files that the user has let correct it. Only those end the question. |
+| With `--order added`, a file from which a rider was edited out had grown by CRLF. It counted as new, and so its rows without a key counted twice as incomplete. | Its size decided whether it was an edit or a second correction. | Where the dataset counts rows that it does not store, the hashes decide, as in the next row. |
+| With that order, a second correction in a smaller file was skipped after any erasure. So was one of rows that a later file had only repeated. | The comparison asks only whether later files have those rows' keys, and the size did the rest. | The file is read once more. A row that differs from the stored one and has never lost is new, and the add is refused, with the advice to use another name. A file with just as many rows as before also counts as not shrunk. |
+
+**Wrong guess.** Comparing the numbers of rows in the place of the sizes seemed to mend both of the last two. But they are estimates for text, and a file that is trimmed and corrected at once has fewer rows anyway.
+
+**Rejected.** Letting the new rows count, in the same pass and under the file's old number, would need no refusal. But a week that is unloaded and added again would then give them back to the earlier correction.
+Always taking the changed file for a new one lets its dropped rows beat their corrections. Asking about every edited file would stop the schedule after each erasure.
+
+**Cost.** An edited file that has lost rows to later ones is read a second time, in that one add. This was not timed. Notes and plans have a new field each, with a default. A name that was hidden before this has no followers, so it can be asked about once.
+
+**What stays.** A changed file that has shrunk is still passed over where no hash can tell: with `--reverts`, on days without hashes, and if its only news are rows that are dropped, incomplete or filtered out, or whose stored rivals have left. With `--reverts`, a Parquet file or a short text is refused if it has kept its number of rows.
+An add that reads a file again raises a day's count of incomplete rows to what it has read, and does not add to it. So it can miss late incomplete rows of that day in its new files. That was read in the code, and not run.
+
+**Tests.** In `tests/cli/test_known_files.py`, those with `second`, `grown` or `spares` in their names.

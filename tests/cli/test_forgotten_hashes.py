@@ -59,6 +59,20 @@ def test_after_that_word_the_stored_files_give_the_hashes(add, tmp_path, is_in_t
     assert add(write(tmp_path / "3.parquet", taps(0)[40:50])) == 55
 
 
+def test_a_copy_of_a_settled_file_that_is_gone_takes_no_correction_back(add, tmp_path):
+    first = write(tmp_path / "0.csv", taps(0))
+    add([first, write(tmp_path / "1.csv", voided(taps(0)[:50]))], reverts=True)
+    first.unlink()
+    add(tmp_path, reverts=False)
+    add(tmp_path, settled_before=day(0))
+    # Neither a new correction beside repeats, nor a second one beside new rows, looks like such a copy.
+    assert add(write(tmp_path / "2.csv", taps(0)[180:190] + voided(taps(0)[190:]))) == 60
+    assert add(write(tmp_path / "3.csv", taps(0)[:5] + taps(0)[170:180] + taps(1))) == 55
+    with pytest.raises(InputError, match=r"4\.parquet mostly repeats .*0\.csv, .* 45 rows of .*1\.csv"):
+        add(old := write(tmp_path / "4.parquet", taps(0)))
+    assert add([write(first, taps(0)), old]) == 55
+
+
 def moved(rows, days):
     return changed(rows, time=lambda own: own + timedelta(days))
 

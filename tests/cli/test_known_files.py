@@ -2,7 +2,6 @@
 
 import gzip
 import shutil
-from contextlib import suppress
 from datetime import timedelta
 
 import pyarrow as pa
@@ -181,7 +180,6 @@ def test_rows_that_were_dealt_out_in_turns_are_no_copies(dataset, tmp_path, part
     assert dataset.add(in_parts(tmp_path, rows, parts), **USUAL).rows == 3000
 
 
-@pytest.mark.xfail(strict=True, reason="a file that has grown is taken for a new one")
 def test_an_edited_file_that_has_grown_counts_its_incomplete_rows_once(cluster, dataset, tmp_path):
     rows, folder = taps(0) + changed(taps(1)[:20], transaction=lambda _: None), tmp_path / "in"
     write(path := folder / "0.csv", rows)
@@ -259,9 +257,7 @@ def test_a_trimmed_file_is_known_beside_an_erased_row_that_was_incomplete(datase
     assert dataset.add(tmp_path).files_added == 0
 
 
-@pytest.mark.parametrize(
-    "fare", ["a longer one", pytest.param("x", marks=pytest.mark.xfail(strict=True, reason="no hash tells"))]
-)
+@pytest.mark.parametrize("fare", ["a longer one", "x"])
 def test_a_second_correction_is_not_passed_over_where_reverts_count(add, dataset, tmp_path, fare):
     add(write(tmp_path / "taps.csv", rows := taps(0)), order="added", reverts=True)
     dataset.erase({"card": ["nobody"]})
@@ -270,14 +266,36 @@ def test_a_second_correction_is_not_passed_over_where_reverts_count(add, dataset
         add(write(tmp_path / "taps.csv", changed(rows[:50], fare=lambda _: fare) + rows[50:]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first late name passes for a later one")
+@pytest.mark.parametrize("between", [voided, list])
+@pytest.mark.parametrize("name", ["taps.csv", "taps.parquet"])
+def test_a_second_correction_in_a_trimmed_file_is_not_passed_over(add, dataset, tmp_path, name, between):
+    add(write(tmp_path / name, rows := taps(0)), order="added")
+    voids = add(write(tmp_path / "fixes.csv", between(rows[:50])))
+    dataset.erase({"card": [gone := rows[60]["card"]]})
+    rows = [row for row in rows if row["card"] != gone]
+    write(tmp_path / name, changed(rows[:5], fare=lambda _: "x") + rows[5:])
+    with pytest.raises(InputError, match=f"{name} has changed .* in a file with another name"):
+        add(tmp_path)
+    write(tmp_path / name, rows)
+    assert dataset.add(tmp_path).files_added == 0
+    assert add(tmp_path) == voids - sum(row["card"] == gone for row in taps(0)[:voids])
+
+
+def test_a_name_that_followed_before_the_erasure_spares_the_question(add, dataset, tmp_path):
+    add(first := write(tmp_path / "taps-120000.csv", taps(0)))
+    add(write(tmp_path / "taps-130000.csv", taps(1)))
+    dataset.erase({"card": ["120000"]})
+    first.unlink()
+    assert add(write(tmp_path / "taps-140000.csv", voided(taps(0)[:50]))) == 50
+
+
 def test_a_second_late_file_does_not_beat_a_hidden_name_whose_file_is_gone(add, dataset, tmp_path):
     add(first := write(tmp_path / "taps-120000.csv", voided(taps(0)[:50]) + taps(2)))
     dataset.erase({"card": ["120000"]})
     first.unlink()
     add(write(tmp_path / "taps-060000.csv", taps(1)))
-    with suppress(InputError):
-        assert add(write(tmp_path / "taps-070000.csv", taps(0))) == 50
+    with pytest.raises(InputError, match="cannot tell which sorts later"):
+        add(write(tmp_path / "taps-070000.csv", taps(0)))
 
 
 def test_a_trimmed_file_whose_corrected_rows_were_dropped_is_no_new_one(add, dataset, tmp_path):

@@ -1,5 +1,6 @@
 """What a dataset remembers beside its rows. It holds no label but those in its files' paths."""
 
+from bisect import bisect
 from collections.abc import Iterable
 from functools import partial
 
@@ -49,6 +50,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """That with which its rows without a time are dropped."""
     lacks_hashes: bool = False
     """Some of its rows may have lost unnoted, on days that adds no longer ask about."""
+    followers: tuple[int, ...] = ()
+    """If an erasure has hidden its name: some files that are known to sort after it."""
 
     @property
     def path(self) -> str:
@@ -118,8 +121,14 @@ class Notes(msgspec.Struct, frozen=True):
     def renamed(self, change: erased_names.Change) -> "Notes":
         """The files keep their order. A folder that format 5 has renamed follows those added before it."""
         new = erased_names.renamed(sorted(self.paths()) if self.has_stand_ins else self.paths(), change)
+        places = ((new[own.place], at) for at, own in enumerate(self.added))
+        plain = sorted(own for own in places if not erased_names.DIGEST.search(own[0]))
 
         def now(own: Added) -> Added:
+            was_hidden = self.has_stand_ins and erased_names.DIGEST.search(own.place)
+            if erased_names.DIGEST.search(new[own.place]) and not was_hidden:
+                after = bisect(plain, (new[own.place],))
+                own = replace(own, followers=tuple(at for _, at in plain[after : after + 1]))
             cells = tuple(
                 (name, change(f"{name}={cell}").partition("=")[2]) for name, cell in own.file.partitions
             )

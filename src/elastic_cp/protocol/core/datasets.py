@@ -177,6 +177,8 @@ class Recognized(msgspec.Struct, frozen=True, kw_only=True):
     """The digests of their plain bytes."""
     again: dict[str, int] = {}
     """Those among the job's sources, by path."""
+    edited: tuple[int, ...] = ()
+    """Those of them that have changed, and are read to see that their superseded rows have not."""
 
 
 class Pin(msgspec.Struct, frozen=True):

@@ -17,7 +17,7 @@ from elastic_cp.protocol.epochs.view import Hindrance, Superseded, View, some
 from elastic_cp.protocol.listing import hung_reads, manifests
 from elastic_cp.protocol.listing import messages as m
 from elastic_cp.protocol.listing.memory import Memory, is_in_data_folders, recall
-from elastic_cp.protocol.listing.readers import assigned, note_blind, readers
+from elastic_cp.protocol.listing.readers import assigned, by_able_readers, readers
 from elastic_cp.protocol.listing.shares import OUTSIDER_TIMEOUT_S, list_in_shares
 from elastic_cp.protocol.listing.union import Found
 from elastic_cp.tensor.input import access, batch_reader, files, search
@@ -56,17 +56,16 @@ async def described(
     view: View, sources: list[Source], claimed: set[search.Manifest], passed_over: Sequence[Source] = ()
 ) -> list[tuple[InputFile, Schema]]:
     """What each file with rows says, in the order of the paths. `passed_over` are listed, but not read."""
-    while True:  # Not a new listing, which would leave out a file that has just gone missing.
-        try:
-            options, able = view.spec.options, partial(readers, view)
-            await manifests.check(view.spec.inputs, sources, claimed, options, able, view.call, passed_over)
-            if not (options.key or options.allow_overlap):  # A key settles copies exactly.
-                await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
-            return await describe(view, sources)
-        except Refused as refusal:
-            if refusal.code != "unseen":
-                raise
-            await note_blind(view, sources, refusal)
+    options, able = view.spec.options, partial(readers, view)
+
+    async def look(*_: object) -> list[tuple[InputFile, Schema]]:
+        await manifests.check(view.spec.inputs, sources, claimed, options, able, view.call, passed_over)
+        if not (options.key or options.allow_overlap):  # A key settles copies exactly.
+            await refuse_twins(sources, lambda s: view.call(readers(view, s)[0], m.HashInput(s)))
+        return await describe(view, sources)
+
+    # Not a new listing, which would leave out a file that has just gone missing.
+    return await by_able_readers(view, sources, look)
 
 
 def as_inputs(

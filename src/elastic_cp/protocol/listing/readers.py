@@ -1,7 +1,8 @@
 """Which nodes read each of a job's files, as machines hang, fail or lose sight of them."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import TypeVar
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.core import placement
@@ -16,6 +17,7 @@ from elastic_cp.protocol.listing.reads import machine_at_fault
 from elastic_cp.protocol.listing.verdict import Verdict
 from elastic_cp.tensor.source import InputFile
 
+T = TypeVar("T")
 MOST_FALSE_ALARMS = 3
 
 
@@ -83,6 +85,19 @@ async def check_readers(view: View, sources: Sequence[Source]) -> None:
         readers(view, source)
     text = f"reading {some(sorted(paths), 1)} hangs on {some(sorted(view.hung))}; other machines read instead"
     await view.writer.write(lambda record: view.writer.noted(record, text, failure=True))
+
+
+async def by_able_readers(
+    view: View, sources: Sequence[Source], ask: Callable[[View, Sequence[Source]], Awaitable[T]]
+) -> T:
+    """If a machine cannot read a file, another does."""
+    while True:
+        try:
+            return await ask(view, sources)
+        except Refused as refusal:
+            if refusal.code != "unseen":
+                raise
+            await note_blind(view, sources, refusal)
 
 
 async def note_blind(view: View, sources: Sequence[Source], refusal: Refused) -> None:

@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.stored.columns import FILE, Column, each, week_of
+from elastic_cp.tensor.stored.columns import FILE, VOID, Column, each, week_of
 from elastic_cp.tensor.stored.lost_rows import Hasher, LostRows
 from elastic_cp.tensor.stored.row_matcher import ORIGIN, are_stored, compared_columns, first_equals, without
 from elastic_cp.tensor.stored.rows import Rows, prefixes
@@ -46,6 +46,8 @@ class Outcome(msgspec.Struct, frozen=True):
     """Its rows of this dropped day remove kept ones, and nothing suggests that they ever came before."""
     hashed: list[tuple[int, int]] = []
     """The file's rows have lost to different ones, of any file."""
+    unseen: list[tuple[int, int]] = []
+    """The file is read again, and so many of its rows differ from the stored ones and have never lost."""
     written: list[tuple[int, int]] = []
     """They were written to the next version's tiles."""
 
@@ -188,6 +190,11 @@ class Contest:
             is_hashed & is_read_again & (field.places < field.stored) & ~field.equals(field.stored)
         )
         has_lost = is_noted | is_hashed & np.isin(hashes, hashes[has_lost_unnoted])
+        if (is_unseen := has_lost_unnoted & ~is_noted).any():
+            is_unseen &= field.sorted(~self._are_erased(field.rows) & (field.rows.columns[VOID] == 0))
+            self._note(
+                unseen=_counted(is_unseen & (days >= (unhashed.first_day if unhashed else 0)), field.files)
+            )
         is_marked = is_hashed & np.isin(hashes ^ _MARK, known.hashes if known else ())
         if self._reverts is None:
             self._note(reverted=_counted(self._are_reverts(field, has_lost), field.files))

@@ -87,10 +87,10 @@ def pattern(path: str) -> str:
     return "*".join(map(glob.escape, parts)) if len(parts) > 1 else path
 
 
-def may_precede(path: str, hidden: str, stored: Iterable[str]) -> bool:
-    """Whether a path that follows the stand-in could come before the words. Any stored one between tells."""
+def may_precede(path: str, hidden: str, later: Iterable[str]) -> bool:
+    """Whether a path that follows the stand-in could come before the words, which precede the `later`."""
     start, *rest = _between_digests(hidden)
-    between = (own for own in stored if hidden < own <= path and not DIGEST.search(own))
+    between = (own for own in later if hidden < own <= path and not DIGEST.search(own))
     return bool(rest) and hidden < path and path.startswith(start) and not any(between)
 
 

@@ -2,18 +2,15 @@
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import TypeVar
 
 from elastic_cp import objects
-from elastic_cp.protocol.core.ports import Member, Refused
+from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.messages import FindFiles, HashInput
-from elastic_cp.protocol.listing.readers import assigned, in_turns, note_blind, readers
+from elastic_cp.protocol.listing.readers import assigned, in_turns, readers
 from elastic_cp.protocol.load.messages import HashFiles
-
-T = TypeVar("T")
 
 
 async def digests(view: View, sources: Sequence[Source]) -> dict[str, str]:
@@ -43,19 +40,6 @@ async def unpacked_digests(view: View, sources: Sequence[Source]) -> dict[str, s
     """Those that the files had before they were compressed."""
     found = await view.calls(list(zip(in_turns(view, sources), map(HashInput, sources), strict=True)))
     return {own.file.path: digest for own, digest in zip(sources, found, strict=True)}
-
-
-async def by_able_readers(
-    view: View, sources: Sequence[Source], ask: Callable[[View, Sequence[Source]], Awaitable[T]]
-) -> T:
-    """If a machine cannot read a file, another does."""
-    while True:
-        try:
-            return await ask(view, sources)
-        except Refused as refusal:
-            if refusal.code != "unseen":
-                raise
-            await note_blind(view, sources, refusal)
 
 
 async def find(view: View, wanted: Iterable[tuple[Source, Iterable[str]]]) -> dict[str, Source]:

@@ -7,14 +7,15 @@ Rules:
 - So is one with a row that may have lost where no hash was kept, until the user decides. A row that moves a
   tap into a dropped day is a correction, unless something suggests that it is old.
 - Until an order is said, so is an add in which a stored file has another name by which other rows count.
-- So is any add whose rows would count only because an erasure has hidden the name of a file that is gone.
+- So is any add whose rows would count only because an erasure has hidden the name of a file that is gone,
+  and one that looks like a copy of a corrected file which is gone, and never gave its hashes.
 """
 
 import posixpath
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence, Set
 from datetime import date
-from itertools import filterfalse, islice
+from itertools import filterfalse
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,7 +25,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.add import file_checks
 from elastic_cp.protocol.changes.add.paths import feed_of, is_late, named_by
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.core.datasets import Change, DatasetRecord
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.epochs.view import View, some
 from elastic_cp.tensor.days.calendar import date_of, day_of
@@ -73,6 +74,9 @@ def with_outcome(files: Sequence[Added], stored: int, outcome: Outcome) -> list[
         # Of a table it only matters whether a later input has corrected it.
         kept = tuple(lost_to[-1:]) if own.is_table else tuple(lost_to) if is_whole else None
         noted[at] = replace(own, lost_to=kept, is_corrected=own.is_corrected or at in corrected)
+    for loser, winner, _ in outcome.corrected:
+        if erased_names.DIGEST.search(files[loser].place):
+            noted[loser] = replace(noted[loser], followers=(*noted[loser].followers, winner))
     for loser, winner, rows in outcome.repeated:
         if loser < stored <= winner and not (files[loser].is_table or files[winner].is_table):
             repeats[winner] += rows
@@ -87,6 +91,13 @@ def question_of_reverts(fact: str) -> InputError:
         f"{fact}, and so would take corrections back. Nothing was added. Say once whether this feed does "
         "that: --reverts if the rows that come last always count, or --no-reverts if such rows are old "
         "copies, and the corrections stay"
+    )
+
+
+def has_changed(path: str, dataset: DatasetRecord) -> InputError:
+    return InputError(
+        f"{path} has changed since it was added to dataset {dataset.name}, and nothing was added. Leave it "
+        "out or put it back, and send new or corrected rows in a file with another name that sorts after it"
     )
 
 
@@ -178,9 +189,11 @@ async def beside_hidden(view: View, notes: Notes, sources: Sequence[Source]) -> 
 
 def _refuse_hidden_places(files: Sequence[Added], stored: int, outcome: Outcome) -> None:
     for loser, winner, rows in outcome.corrected:
-        old, new, places = files[loser], files[winner], (own.place for own in islice(files, stored))
+        old, new = files[loser], files[winner]
         is_by_name = loser < stored <= winner and not (old.is_table or new.follows_earlier)
-        if is_by_name and erased_names.may_precede(new.place, old.place, places):
+        if is_by_name and erased_names.may_precede(
+            new.place, old.place, (files[at].place for at in old.followers)
+        ):
             raise InputError(
                 f"{new.path} would change {rows:,} rows of {old.name(loser)}, whose name has an erased "
                 "label, so the dataset cannot tell which sorts later. Nothing was added. Name that file in "
@@ -188,15 +201,41 @@ def _refuse_hidden_places(files: Sequence[Added], stored: int, outcome: Outcome)
             )
 
 
+def _refuse_unread_copies(
+    files: Sequence[Added], stored: int, outcome: Outcome, read: Collection[int]
+) -> None:
+    """A new file that mostly repeats files without hashes must not beat those that have corrected them."""
+    repeats, written = defaultdict[int, dict[int, int]](dict), dict(outcome.written)
+    for loser, winner, rows in outcome.repeated:
+        if winner >= stored and files[loser].lacks_hashes and files[loser].is_corrected and loser not in read:
+            repeats[winner][loser] = rows
+    for loser, winner, rows in outcome.corrected:
+        is_copy = loser < stored and 2 * sum(repeats[winner].values()) >= written.get(winner, 0)
+        for at in repeats[winner] if is_copy else ():
+            if loser in winners(files, at, by_column=False):
+                raise InputError(
+                    f"{files[winner].name(winner)} mostly repeats {files[at].name(at)}, and would change "
+                    f"{rows:,} rows of {files[loser].name(loser)}, which may have corrected that file. "
+                    "Nothing was added. Name that file in this add too. If it is gone, leave the new one out "
+                    "if it is an old copy, or else say --allow-overlap"
+                )
+
+
 async def refuse_doubts(
     view: View, dataset: DatasetRecord, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
 ) -> None:
     """The first so many `files` were `stored` before the add."""
-    if (options := view.spec.options).order is None:
+    options, plan = view.spec.options, inputs.recognized or Recognized()
+    compute, read = view.cluster.host.threads.compute, set(plan.again.values())
+    for at in (at for at, _ in outcome.unseen if at in plan.edited):
+        raise has_changed(files[at].path, dataset)
+    if options.order is None:
         gone = await _gone_rivals(view, inputs, files, stored, outcome)
-        await view.cluster.host.threads.compute(lambda: _refuse_other_names(files, stored, outcome, gone))
+        await compute(lambda: _refuse_other_names(files, stored, outcome, gone))
     if not (options.allow_overlap or options.order_column):
-        await view.cluster.host.threads.compute(lambda: _refuse_hidden_places(files, stored, outcome))
+        await compute(lambda: _refuse_hidden_places(files, stored, outcome))
+    if not (options.allow_overlap or options.order_column or dataset.reverts):
+        await compute(lambda: _refuse_unread_copies(files, stored, outcome, read))
     if not options.allow_overlap and (doubted := _doubted(files, outcome)):
         raise _question_of_days(files, doubted, dataset.unhashed_before)
     for at, rows in () if options.allow_overlap else sorted(outcome.reverted, key=lambda own: -own[1]):

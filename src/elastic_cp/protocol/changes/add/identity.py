@@ -5,7 +5,8 @@ Rules:
   skipped wherever it lies, and keeps its place in the order.
 - Other bytes at a stored file's path are that file if they have just its stored rows after an erasure. They
   are a new one if that file is found elsewhere, or with `--order added`. Otherwise they are refused.
-  With that order, a corrected file that has not shrunk may correct again. Without hashes it is refused.
+- With that order, such a file may also correct its superseded rows again. If it has not shrunk, it is new
+  where hashes guard it, and else refused. Otherwise it is read again, and refused if a row has never lost.
 - A second copy beside the first is a file of its own only on the user's word, and where that would matter.
 - A table from memory is one input. It is in only if all its parts are.
 """
@@ -24,6 +25,7 @@ from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.inputs import describe
+from elastic_cp.protocol.listing.readers import by_able_readers
 from elastic_cp.tensor.input.columns.agreement import without_format
 from elastic_cp.tensor.input.files import refuse_twins
 from elastic_cp.tensor.input.formats import table_suffix
@@ -43,6 +45,7 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
         plain = plan.plain.get(at) or own.plain_digest or (own.digest if at in plan.compressed else None)
         if (place := moved(own.place, moves)) != own.place:
             own = replace(own, place=place, origin=own.origin or own.place)
+        own = replace(own, lacks_hashes=own.lacks_hashes or at in plan.edited)
         return replace(
             own, file=replace(file, path=path, mtime_ns=mtime_ns), digest=digest, plain_digest=plain
         )
@@ -68,8 +71,8 @@ async def of_files(
     declared = view.spec.change.moved if view.spec.change else ()
     listing = await compute(lambda: _Listing(dataset.name, notes.added, sources, declared))
     doubtful, packed = await compute(listing.to_hash)
-    digests = await file_checks.by_able_readers(view, doubtful, file_checks.digests)
-    unpacked = await file_checks.by_able_readers(view, packed, file_checks.unpacked_digests)
+    digests = await by_able_readers(view, doubtful, file_checks.digests)
+    unpacked = await by_able_readers(view, packed, file_checks.unpacked_digests)
     copies = await compute(lambda: listing.copies(digests, unpacked))
     layouts = {
         tuple(dict(own.source.file.partitions)): own.source for own in copies if own.source.file.partitions
@@ -79,25 +82,28 @@ async def of_files(
     own_files = await _files_of_their_own(view, dataset, listing, copies)
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
     trimmed = await _only_trimmed(view, dataset, notes, changed, listing.named)
+    incomplete, edited = files_read_again.incomplete(dataset, notes) if trimmed else set(), []
     for at, source in sorted(changed.items()):
-        may_correct = options.order == BY_ADD and notes.added[at].is_corrected
-        if at in trimmed and not (may_correct and source.file.size >= notes.added[at].file.size):
-            continue
-        is_in_doubt = at in trimmed and (dataset.reverts or at in files_read_again.incomplete(dataset, notes))
-        if options.order != BY_ADD or is_in_doubt:
-            raise InputError(
-                f"{changed[at].file.path} has changed since it was added to dataset {dataset.name}, and "
-                "nothing was added. Leave it out or put it back, and send new or corrected rows in a file "
-                "with another name that sorts after it"
+        old, new = notes.added[at], source.file
+        is_whole = old.is_corrected and (new.size >= old.file.size or new.rows == old.file.rows)
+        is_unguarded = dataset.reverts or at in incomplete
+        # As a new file, it would count the rows that are not stored a second time.
+        counts_twice = (
+            options.drop_incomplete or options.where or options.leave_out
+        ) and not dataset.unhashed_before
+        if at in trimmed and (options.order != BY_ADD or not is_whole or (counts_twice and not is_unguarded)):
+            has_hashes = not (
+                dataset.reverts or old.lacks_hashes or old.lacks_before or at in dataset.lacking
             )
-        listing.new[changed[at].file.path] = listing.named.pop(at)
+            edited += [at] * (options.order == BY_ADD and old.lost_to != () and has_hashes)
+        elif options.order != BY_ADD or (at in trimmed and is_unguarded):
+            raise file_order.has_changed(new.path, dataset)
+        else:
+            listing.new[new.path] = listing.named.pop(at)
     if not options.key:
         await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
-    return (
-        listing.named,
-        list(listing.new.values()),
-        await compute(lambda: listing.recognized(digests, unpacked)),
-    )
+    recognized = await compute(lambda: listing.recognized(digests, unpacked))
+    return listing.named, list(listing.new.values()), replace(recognized, edited=tuple(edited))
 
 
 async def of_table(
@@ -188,7 +194,7 @@ async def _only_trimmed(
 ) -> set[int]:
     if not (changed and notes.erased):
         return set()
-    return await file_checks.by_able_readers(
+    return await by_able_readers(
         view,
         list(changed.values()),
         lambda *_: changed_files.with_their_rows(view, dataset, notes, changed, named),
