@@ -191,3 +191,13 @@ def test_a_row_is_known_again_after_its_column_has_become_text_and_its_values_wi
         dataset.add([save(tmp_path / f"{name}.parquet", [(1, 1, station, MONDAY, 1, 0)])], 1)
     again = save(tmp_path / "c.parquet", [(1, 1, "7", MONDAY, 1.0, 0), (1, 2, "Ash", MONDAY, 0.1, 0)])
     assert dataset.add([again], 1)[0].counts.contests.reverted == [(2, 1)]
+
+
+@pytest.mark.parametrize("ranges", [1, 7])
+def test_the_last_line_of_a_file_counts_in_whichever_range_it_lies(tmp_path, ranges):
+    rng = random.Random(ranges)
+    versions = [(f"C{rng.randrange(300)}", 1, f"S{line}", MONDAY, 1, 0) for line in range(2000)]
+    dataset = HeldDataset(modes=MODES, key=KEY)
+    dataset.add([save(tmp_path / "a.parquet", versions)], ranges)
+    last = {card: station for card, _, station, *_ in versions}
+    assert dataset.opened_cells(2, modes=MODES[:2]) == dict.fromkeys(last.items(), 1)

@@ -39,6 +39,8 @@ class _Rows(NamedTuple):
     row: Array | int = 0
     void: Array | int = 0
     """Not 0 for rows that were not kept. `IncompleteRows` has the numbers other than `IS_VOID`."""
+    only_orders: bool = False
+    """The rows are consecutive, and their numbers need only keep their order within each block."""
 
 
 def split(
@@ -95,7 +97,8 @@ def _rows_to_send(placed: Placed, form: RowFormat) -> Iterator[_Rows]:
         keys = [key.filter(as_arrow(is_kept)) for key in keys]
         order = None if order is None else order[is_kept]
     kept = Batch(batch.labels, batch.values, seconds=batch.seconds, order=order, keys=keys)
-    yield _Rows(kept, _at(placed.piece, batch.kept_at), _at(rows, batch.kept_at))
+    only_orders = form.is_stored and batch.kept_at is None and isinstance(placed.row, int)
+    yield _Rows(kept, _at(placed.piece, batch.kept_at), _at(rows, batch.kept_at), only_orders=only_orders)
 
 
 def _at(numbers: Array | int, positions: Array | None) -> Array | int:
@@ -156,6 +159,8 @@ def _grouped(rows: _Rows, form: RowFormat) -> Groups:
         head = [Column(buckets), *fields]
     if isinstance(by_others, np.ndarray):
         blocks = blocks * math.prod(grid.counts[grid.slice_mode + 1 :]) + by_others[: len(blocks)]
+    if rows.only_orders and lengths is None:  # Without gaps they take 2 bits among 500 blocks, and not 12.
+        call("scatter_renumber", blocks, count, np.zeros(grid.blocks, np.int64), rows.row)
     return Groups([Column(1 if lengths is None else lengths), *head, *_body(rows, form)], lengths, blocks)
 
 

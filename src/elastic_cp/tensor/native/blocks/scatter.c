@@ -78,6 +78,12 @@ Status scatter_group(const void *items, int64_t item_bytes, uint32_t *parts, int
     return OK;
 }
 
+/* Numbers each block's rows without gaps, from the first of all the numbers on. `counts` is zeroed. */
+Status scatter_renumber(const uint32_t *blocks, int64_t rows, int64_t *restrict counts, int64_t *restrict numbers) {
+    for (int64_t i = 0, first = numbers[0]; i < rows; i++) numbers[i] = first + counts[blocks[i]]++;
+    return OK;
+}
+
 /* Compares in the items' own type, of which a vector holds the most. */
 #define RANGE_AS(type, items, count)                        \
     ({                                                      \
