@@ -198,3 +198,7 @@ After those remedies, in turns again, with 10 s of rest after each week was copi
 | | 12.4 | 2.0 | 1.1 | 2.3 | 0.4 | 0.5 | 3.9 | 0.8 | 0.4 |
 
 The ratio of the medians is 0.67, from 0.77. Two of the six still lose time in one phase.
+
+## The fourth question
+
+The run-time checks and the center's closing step have only run on one machine. At full size, with the key that we ship: do they raise a false alarm, and do they cost more than 3%? And what exactly do the leader and the client compute while all others wait? A model-run check of `94699a4e` had only processor times, so this run also profiles them. Both grow with the nodes and the files, and a tunnelled network cannot be had on one machine. 64 machines of 8 cores are the fewest that run 512 nodes. Four rehearse it.
