@@ -5,8 +5,8 @@
 
 TAPS is a local folder of every machine, with eight weeks and one more for each refresh. The steps are `files`
 (a cold fit), `add` (the first eight weeks), `window` (a cold fit of those), `refresh`, `report`, `verify`,
-`question` (without riders) and `questions` (eight at once). RESULTS remembers how far they have got. Each prints
-its seconds, and its total for comparing with the generator's. A refresh names all weeks so far, as
+`question` (without riders) and `questions` (eight at once). RESULTS remembers how far they have got. Each
+prints its seconds, and its total for comparing with the generator's. A refresh names all weeks so far, as
 `deploy/weekly-fit` does. Only the command is used, so any release can be timed. `--traces` keeps each fit's
 trace for `time_table.py`.
 """

@@ -169,6 +169,55 @@ The command began 1.2 s before the submission, and ended at 22.0. A worker compu
 
 This run cost 231 core-hours, with its rehearsal.
 
+## The shipped schedule, with its key, at `94699a4e`
+
+A model-run check ran `deploy/weekly-fit` for six weeks on 512 nodes: 64 VMs of 8 cores and 32 GB, with a client of 8 cores and no shared storage. A week had 343 files, in which 1% of the rows came late, 0.5% twice and 0.5% corrected. Every day's taps, stations and fares equalled the generator's. Each figure is one run.
+
+| Week | Faults | `refresh`, s | `report`, s |
+|---|---|---|---|
+| 1, of eight weeks and cold | None | 87.9 | 16.7 |
+| 2 | None | 28.0 | 11.5 |
+| 3 | All machines lose power a second after the add's commit | 46.4 | 10.4 |
+| 4 | Two lose power, eight are cut off for 20 s, and one is paused for 30 s | 126.6 | 10.0 |
+| 5 | Three lose power for three minutes, and the command is run again | 69.6 | 12.5 |
+| 6 | None, but 2,600 files were being moved | 31.1 | 11.8 |
+
+In week 2, the shuffle ended at 8.2 s, the write at 11.7, the opening at 15.2, the warm check at 17.0, six passes at 21.4, the save at 22.7 and the export at 26.1. The median node computed for 3.4 s and the export took 3.9, so **the limit was about 7.3 s**. Tails took 5 s, and for 3.4 s hardly anyone but the leader worked.
+
+## The fourth question
+
+The run-time checks and the center's closing step have only run on one machine. At full size, with the key that we ship: do they raise a false alarm, and do they cost more than 3%? And what exactly do the leader and the client compute while all others wait? A model-run check of `94699a4e` had only processor times, so this run also profiles them. Both grow with the nodes and the files, and a tunnelled network cannot be had on one machine. 64 machines of 8 cores are the fewest that run 512 nodes. Four rehearse it.
+
+## The fourth table, at `c34cfd08`
+
+The method is that check's, on other machines, through `separate_machines.py --key`. `true_totals.py` found all seven refreshes exact, two of them under failures, and no check raised a false alarm. Clean refreshes took 22.3 and 19.3 s, and 25.8 under the profiler. `report` took 14.7. The run-time checks' cost was lost in that spread, so `94699a4e` did not run beside it. This is the quickest:
+
+| Stage | Nodes | From | Half | 90% | Last | Computing | For data | For others | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read and shuffle | 512 | 1.1 | 3.5 | 4.0 | 4.2 | 36% | 46% | 18% | computed 0.5, waited 0.2; passes ×1.1 |
+| Write the week | 508 | 4.3 | 5.0 | 5.3 | 6.1 | 45% | 21% | 35% | computed 0.3, waited 0.7; passes ×1.2 |
+| Open the window | 508 | 7.0 | 7.6 | 7.9 | 9.2 | 58% | 8% | 33% | computed 0.4, waited 1.0; passes ×1.1 |
+| Save labels and sums | 508 | 7.6 | 7.8 | 8.3 | 9.6 | 20% | 12% | 69% | computed 0.5, waited 1.2; passes ×1.2 |
+| Labels and blocks | 508 | 7.6 | 9.5 | 9.5 | 9.6 | 15% | 81% | 4% | began late 0.1, computed 0.5; passes ×1.1 |
+| Search or warm check | 32 | 9.9 | 10.2 | 10.3 | 10.3 | 33% | 27% | 40% | waited 0.1; passes ×1.2 |
+| Pass 1 | 508 | 10.5 | 10.7 | 10.8 | 11.1 | 53% | 4% | 43% | began late 0.1, computed 0.1, waited 0.2; passes ×1.1 |
+| Pass 2 | 508 | 11.2 | 11.4 | 11.5 | 11.7 | 52% | 4% | 44% | waited 0.2; passes ×1.2 |
+| Pass 3 | 508 | 11.8 | 11.9 | 11.9 | 12.0 | 1% | 1% | 98% | began late 0.1; passes ×1.2 |
+| Pass 4 | 508 | 12.2 | 12.4 | 12.4 | 12.6 | 41% | 5% | 54% | computed 0.1, waited 0.2; passes ×1.0 |
+| Save and score | 508 | 12.6 | 12.9 | 13.1 | 13.3 | 17% | 39% | 44% | computed 0.1, waited 0.3; passes ×1.2 |
+| Export | 508 | 13.1 | 14.7 | 17.0 | 17.3 | 2% | 2% | 96% | began late 1.8, waited 0.8; passes ×1.0 |
+
+The command ran from -1.1 to 18.2. The third "pass" is the closing step, which only exchanges, and takes 0.4 s.
+
+- **The export is 5.6 s of the 19.3.** The client receives 1.72 GB at 360 MB/s with one core busy, and its link is idle for the first 14 s.
+- **The tails are about 5 s.** The shuffle's bytes have moved by 2.5 s, and it ends at 4.2. Half of the nodes have opened their blocks at 7.6 s, and all wait until 9.5 for a few that fetch their files.
+- **Only the command or the leader works** for 2.2 s at the start, and 0.9 s after the write.
+- **Failures cost far more than their share.** One machine that was killed in the add made it 39.3 s, and in training 29.2. Eight failures took a cold fit from 17.0 or 20.2 s to 43.2, of which 17 passed between the takeover and the next load.
+
+**What failed.** We guessed that the shuffle was held back by our own budget for large messages, and ran it with a queue of 250 ms for 25. Two refreshes then took 27.9 and 29.3 s. They came right after a restart of all nodes, so that shows no gain, and not surely a loss. A bare transfer between all machines measured nothing, since our script did not start them together.
+
+This run cost 121 core-hours, with its rehearsal.
+
 ## One machine
 
 [The data path's entry](the-data-path-of-a-refresh.md) has this table for 32 nodes on one machine, and each phase's limit. There the nodes compute for about four fifths of the time, so they need less to do. These are the seconds of every refresh of 2.2 billion taps, in turns, on 32 vCPUs of an EPYC without AVX-512. A first run of `fe49e0b7` met a busy host, and is left out.
@@ -198,7 +247,3 @@ After those remedies, in turns again, with 10 s of rest after each week was copi
 | | 12.4 | 2.0 | 1.1 | 2.3 | 0.4 | 0.5 | 3.9 | 0.8 | 0.4 |
 
 The ratio of the medians is 0.67, from 0.77. Two of the six still lose time in one phase.
-
-## The fourth question
-
-The run-time checks and the center's closing step have only run on one machine. At full size, with the key that we ship: do they raise a false alarm, and do they cost more than 3%? And what exactly do the leader and the client compute while all others wait? A model-run check of `94699a4e` had only processor times, so this run also profiles them. Both grow with the nodes and the files, and a tunnelled network cannot be had on one machine. 64 machines of 8 cores are the fewest that run 512 nodes. Four rehearse it.
