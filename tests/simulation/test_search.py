@@ -219,24 +219,22 @@ def test_the_survivors_search_on_while_a_lost_block_is_brought_back(monkeypatch)
 
 
 @pytest.mark.parametrize("is_wide", [True, False])
-def test_the_owners_of_a_wide_tensor_fetch_what_was_found_in_turns(is_wide, monkeypatch):
+def test_one_owner_of_a_wide_tensor_fetches_what_was_found_for_the_others(is_wide, monkeypatch):
     monkeypatch.setattr(epoch_start, "is_wide", lambda _: is_wide)
-    monkeypatch.setattr(epoch_start, "FIRST_ROWS_AT_ONCE_BYTES", 1)
-    serve, fetching, counts = Serving.serve, set(), []
+    first_rows, fetching, asked_for = Serving.first_rows, set(), []
 
-    async def slowly(self, asked):
+    async def noted(self, asked):
         fetching.add(self)
-        counts.append(len(fetching))
-        await asyncio.sleep(0.1)
-        await serve(self, asked)
-        fetching.remove(self)
+        asked_for.append(asked.labels)
+        return await first_rows(self, asked)
 
-    monkeypatch.setattr(Serving, "serve", slowly)
+    monkeypatch.setattr(Serving, "first_rows", noted)
 
     async def story(world):
-        job = await users.submit(world, exchanges=2, grid=GRID)
+        job = await users.submit(world, exchanges=2, grid=GRID, owners=2)
         assert (await finished(world, job)).state == "converged"
 
     play(story, World(0))
-    assert len(counts) > 1
-    assert max(counts) == (1 if is_wide else len(counts))
+    assert len(asked_for) > 1
+    assert all(asked_for)
+    assert len(fetching) == (1 if is_wide else len(asked_for))

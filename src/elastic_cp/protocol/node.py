@@ -144,6 +144,7 @@ class Roles:
             train.Recall: working.recall,
             train.RecallSnapshot: working.recall_snapshot,
             train.Refitted: serving.refitted,
+            train.GetFirstRows: serving.first_rows,
             train.Collect: serving.collect,
             train.RelayFirst: serving.relay_read,
             train.RelayPinned: serving.relay_read,

@@ -23,8 +23,8 @@ from elastic_cp.protocol.train.lost_versions import await_holders
 from elastic_cp.protocol.train.routes import Routes
 from elastic_cp.tensor.layout.ranges import Range
 
-FIRST_ROWS_AT_ONCE_BYTES = 1 << 30
-"""Each owner fetches all of a wide tensor's first rows, and their holder keeps a copy for each request."""
+OWNERS_A_COPY = 24
+"""So many owners of a wide tensor get their own first rows from one, which alone fetches them all."""
 
 
 def require_files(view: View, layout: Layout) -> None:
@@ -84,6 +84,8 @@ async def serve(
     pieces = located_pieces(view) if warm and warm.rows == first_rows else ()
     earlier = await earlier_shards(view, layout) if warm and warm.rows == first_rows else {}
     assigned = _assignment_orders(view, assignment, start) if assignment else {}
+    sharing = list(shards) if is_wide(layout.problem) else []
+    warm_from = {node: sharing[at - at % OWNERS_A_COPY].address for at, node in enumerate(sharing)}
 
     def request(node: Member) -> m.Serve:
         orders = {
@@ -112,14 +114,11 @@ async def serve(
             assigned.get(node),
             pieces if needs_warm else (),
             is_early,
+            warm_from.get(node),
         )
 
     if assignment and start.sources and loss_of(layout.problem).by_counts:
         await both(view.each(shards, request), _hand_momentum_out(view, start))
-    elif first_rows and is_wide(layout.problem):
-        owners, at_once = list(shards), max(1, FIRST_ROWS_AT_ONCE_BYTES // max(1, first_rows.files[0].size))
-        for first in range(0, len(owners), at_once):
-            await view.each(owners[first : first + at_once], request)
     else:
         await view.each(shards, request)
     return dataclasses.replace(start, routes=routes)

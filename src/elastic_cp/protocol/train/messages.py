@@ -19,6 +19,8 @@ from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.storage.messages import Get, Located
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.grid import Sharding
 from elastic_cp.tensor.source import Schema
 
@@ -149,6 +151,18 @@ class Serve(Request[None], frozen=True):
     warm_pieces: tuple[Located, ...] = ()
     is_early: bool = False
     """Whether another may take its place, if a search finds better rows."""
+    warm_from: str | None = None
+    """The address of the owner that loads `warm_start`, if that is not this one."""
+
+
+class GetFirstRows(Request[dict[str, EarlierRows]], frozen=True):
+    """What a search found or a warm start brought, by mode. The node loads it once for all who ask."""
+
+    epoch: Epoch
+    file: Located
+    pieces: tuple[Located, ...]
+    labels: dict[str, Labels]
+    """A large mode keeps only the rows that may match these. Without any, the reply is the file as it is."""
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):

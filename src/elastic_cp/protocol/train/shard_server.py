@@ -13,6 +13,7 @@ from elastic_cp.model.block import Array
 from elastic_cp.model.exchange import Rule
 from elastic_cp.model.paging.paged import Appender, is_paged, paged
 from elastic_cp.model.problem import Problem
+from elastic_cp.model.search.tournament import WIDE_ROWS
 from elastic_cp.model.sparse_rows import SparseRows
 from elastic_cp.model.subsets import Subsets, taken
 from elastic_cp.model.training.fixed_rows import held_rows
@@ -67,14 +68,13 @@ class Serving:
         self._step = 0
         self._stepped = session.scope.signal()
         self._applying = asyncio.Lock()
+        self._first_files: dict[str, asyncio.Task[dict[str, EarlierRows]]] = {}
+        """By name, until training begins."""
         self._paged: set[int] = set()
         self._turns = asyncio.Semaphore(PAGED_SHARDS_AT_ONCE)
 
     async def serve(self, request: m.Serve) -> None:
         self._session.continued.clear()
-        earlier: dict[str, EarlierRows] | None = None
-        if request.warm_start:
-            earlier = await self._session.store.load(request.warm_start, dict[str, EarlierRows])
 
         async def rows_of(shard: int, order: m.ShardOrder) -> Rows:
             if order.kept_by:
@@ -95,7 +95,7 @@ class Serving:
                 begin_to_continue(self._session, shard, order.earlier, dictionary)
             elif order.earlier and (rows := await continued_rows(self._session, order.earlier, dictionary)):
                 return rows
-            matched = {} if earlier is None else await self._matched(request, dictionary.labels, earlier)
+            matched = await self._matched(request, dictionary.labels) if request.warm_start else {}
             return await self._session.threads.compute(lambda: self._first_rows(request, dictionary, matched))
 
         async def restore(shard: int, order: m.ShardOrder) -> Owner:
@@ -176,6 +176,7 @@ class Serving:
             elif request.unpin:
                 owner.unpin()
 
+        self._first_files.clear()
         await self._stepped.until(lambda: self._step >= request.after)
         async with self._applying:
             if request.step > self._step:
@@ -295,9 +296,19 @@ class Serving:
         """The modes whose rows are shares of the components' counts, and so change with every step."""
         return set() if rule.mass is None else rows.keys() - {self._state().problem.slice_mode}
 
-    async def _matched(
-        self, request: m.Serve, labels: dict[int, Labels], earlier: dict[str, EarlierRows]
-    ) -> Rows:
+    async def first_rows(self, request: m.GetFirstRows) -> dict[str, EarlierRows]:
+        session, file = self._session, request.file
+        if file.name not in self._first_files:
+            self._first_files[file.name] = session.scope.spawn(
+                session.store.load(file, dict[str, EarlierRows])
+            )
+        earlier = await session.scope.outcome(self._first_files[file.name])
+        if not request.labels:
+            return earlier
+        wanted = {name: mode for name, mode in earlier.items() if name in request.labels}
+        return await rows_for(session, wanted, request.pieces, request.labels, WIDE_ROWS)
+
+    async def _matched(self, request: m.Serve, labels: dict[int, Labels]) -> Rows:
         """A shard's earlier rows. A fixed mode's, and a respelled label's, depend on the other shards."""
         session, problem = self._session, request.problem
         names = {mode: request.schema.modes[mode].name for mode in labels if mode != problem.slice_mode}
@@ -305,9 +316,13 @@ class Serving:
         def rows(mode: int, of: Labels) -> Array:
             return earlier_rows(known, names[mode], of, problem.settings.rank, problem.assigning)
 
+        def by_name(wanted: dict[int, Labels]) -> dict[str, Labels]:
+            return {name: wanted[mode] for mode, name in names.items() if mode in wanted}
+
         async def known_of(wanted: dict[int, Labels]) -> dict[str, EarlierRows]:
-            by_name = {name: wanted[mode] for mode, name in names.items() if mode in wanted}
-            return await rows_for(session, earlier, request.warm_pieces, by_name)
+            assert request.warm_start is not None
+            asking = m.GetFirstRows(request.epoch, request.warm_start, request.warm_pieces, by_name(wanted))
+            return await session.peers.insist(request.warm_from or session.host.me.address, asking)
 
         def alone() -> Rows:
             return {
@@ -323,12 +338,12 @@ class Serving:
                 matched[mode] = held_rows(problem, matched[mode], whole.margins[mode])
             return {mode: own[labels[mode].positions_in(whole.labels[mode])] for mode, own in matched.items()}
 
-        known = await known_of(labels)
+        known = await known_of(labels) if names else {}
         found = await session.threads.compute(alone)
         if len(found) < len(names):
             shards = await every(session.store.load(each, Dictionary) for each in request.dictionaries)
             whole = await session.threads.compute(lambda: joined(shards, list(names.keys() - found.keys())))
-            known = await known_of(whole.labels)
+            known = await rows_for(session, await known_of({}), request.warm_pieces, by_name(whole.labels))
             found |= await session.threads.compute(lambda: among(whole))
         return found
 

@@ -3,6 +3,7 @@
 Rules:
 - A card is very busy if it has more rows than a person makes, and several times the mean card's count.
 - One that is seen at most stations stands for many riders, as a card for cash fares does, and is passed over.
+- On an axis of very many labels, a count that any person could have is left out.
 """
 
 from collections.abc import Mapping, Sequence
@@ -17,7 +18,7 @@ from elastic_cp.tensor.sums.tables import WHOLE_INPUT, Busiest
 LEAST_ROWS_A_WEEK, LEAST_TIMES_THE_MEAN = 200, 3
 MOST_CARDS = 128
 """Of a block."""
-MANY_LABELS = 10
+MANY_LABELS, VERY_MANY_LABELS = 10, 1 << 16
 PLACES = ("station", "stop", "route", "line")
 """Without a mode of such a name, a card for many riders must be at most labels of every mode."""
 _ENTRIES_AT_ONCE = 1 << 20
@@ -43,7 +44,7 @@ def busiest_in(
         return {}
     found = {WHOLE_INPUT: {WHOLE_INPUT: float(whole)}}
     for axis, own in most.items():
-        used = np.flatnonzero(own)
+        used = np.flatnonzero(own > of_a_person * (len(own) > VERY_MANY_LABELS))
         found[axis] = dict(
             zip(labels[axes[axis]].take(used).as_text().to_list(), own[used].tolist(), strict=True)
         )

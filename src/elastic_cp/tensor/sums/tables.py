@@ -15,7 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.labelling.labels import Labels, merged_labels
 
 DAY, HOUR = TIME = "%day", "%hour"
 """Their labels are days from 1970 and hours from midnight, in rising order. Undated rows have neither."""
@@ -133,11 +133,11 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
                 sums = replace(sums, withheld=sums.withheld | {mode: withheld}, busiest=busiest)
         return sums
 
-    def among(self, labels: Mapping[str, Labels]) -> "Sums":
-        """With these labels on some of its axes. They must include its own."""
+    def among(self, labels: Mapping[str, Labels], places: Mapping[str, Array] | None = None) -> "Sums":
+        """With these labels on some of its axes. They must include its own, which are at the `places`."""
         tables = self.tables
         for axis in (axis for axis in labels if axis in self.labels):
-            rows = self.labels[axis].positions_in(labels[axis])
+            rows = places[axis] if places else self.labels[axis].positions_in(labels[axis])
             tables = tuple(table.spread(axis, rows, len(labels[axis])) for table in tables)
         return replace(
             self, labels={axis: labels.get(axis, own) for axis, own in self.labels.items()}, tables=tables
@@ -232,12 +232,14 @@ def merged(one: Busiest, other: Busiest, join: Callable[[float, float], float]) 
 def aligned(one: Sums, other: Sums, blocks: int | None = None) -> tuple[Sums, Sums]:
     """With the labels of both, and the tables that both can give. With `blocks`, only those of a plan."""
     axes = [axis for axis in one.labels if axis in other.labels]
-    labels = {axis: joined(axis, [one.labels[axis], other.labels[axis]]) for axis in axes}
+    labels, own, its = dict[str, Labels](), dict[str, Array](), dict[str, Array]()
+    for axis in axes:
+        labels[axis], (own[axis], its[axis]) = _union(axis, [one.labels[axis], other.labels[axis]])
     wanted = [tuple(axes)]
     plans = [[table.axes for table in own.tables] for own in (one, other)]
     for plan in plans + ([planned({axis: len(labels[axis]) for axis in axes}, blocks)] if blocks else []):
-        wanted = _widest(tuple(axis for axis in own if axis in theirs) for own in wanted for theirs in plan)
-    return one.only(wanted).among(labels), other.only(wanted).among(labels)
+        wanted = _widest(tuple(axis for axis in each if axis in theirs) for each in wanted for theirs in plan)
+    return one.only(wanted).among(labels, own), other.only(wanted).among(labels, its)
 
 
 def _added(one: Table, other: Table) -> Table:
@@ -249,9 +251,18 @@ def _added(one: Table, other: Table) -> Table:
 
 def joined(axis: str, lists: Sequence[Labels]) -> Labels:
     """Each label once, in an order that does not depend on that of the lists."""
+    return _union(axis, lists)[0]
+
+
+def _union(axis: str, lists: Sequence[Labels]) -> tuple[Labels, list[Array]]:
+    """With the places of each list's labels."""
     if all(own.equals(lists[0]) for own in lists[1:]):
-        return lists[0]
+        return lists[0], [np.arange(len(lists[0]))] * len(lists)
     if any(own.text is not None for own in lists):
         lists = [own.as_text() for own in lists]
-    labels = Labels.concatenate(lists)
-    return Labels(np.unique(labels.values)) if axis in TIME else labels.in_hash_order()[0]
+    if axis in TIME:
+        values, rows = np.unique(Labels.concatenate(lists).values, return_inverse=True)
+        labels = Labels(values)
+    else:
+        labels, rows = merged_labels(lists)
+    return labels, np.split(rows, np.cumsum(list(map(len, lists[:-1]))))
