@@ -60,12 +60,16 @@ def main() -> None:
     parser.add_argument("--power", type=float, default=0.9)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=4, help="processes, of 0.5 GB each")
+    parser.add_argument(
+        "--share", type=int, nargs=2, default=(0, 1), help="write only machine I of N's files"
+    )
     args = parser.parse_args()
     args.folder.mkdir(parents=True)
     counts = [min(ROWS_A_FILE, args.rows - first) for first in range(0, args.rows, ROWS_A_FILE)]
     with ProcessPoolExecutor(args.jobs) as pool:
         writing = functools.partial(write, args.folder, args.shape, args.power, args.seed)
-        list(pool.map(writing, range(len(counts)), counts))
+        own = slice(args.share[0], None, args.share[1])
+        list(pool.map(writing, range(len(counts))[own], counts[own]))
 
 
 if __name__ == "__main__":
