@@ -11,7 +11,7 @@ import pytest
 from elastic_cp import ElasticError, fit, verify
 from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.model.scoring import baseline
-from elastic_cp.protocol.query import exchange
+from elastic_cp.protocol.query import exchange, verification
 from elastic_cp.tensor.input.files import local_files
 from tests.cli.on_nodes import verify_on_nodes
 from tests.cli.running import run
@@ -70,6 +70,15 @@ def test_every_figure_is_exact_although_cells_have_rows_in_several_files(
     found = verify_on_nodes(result, paths, cluster)
     assert (found.disagreements, found.nnz) == ([], result.summary.nnz)
     assert found.relative_error < 1e-9 and found.fit == pytest.approx(result.fit)
+
+
+def test_large_shared_factors_are_sent_to_few_nodes(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(exchange, "ROWS_A_RANGE", 100)
+    monkeypatch.setattr(exchange, "MOST_SENT_BYTES", 1)
+    order, sent = verification.Order, []
+    monkeypatch.setattr(verification, "Order", lambda *fields: sent.append(fields[4]) or order(*fields))
+    assert verify_on_nodes(*case(tmp_path), cluster).agrees
+    assert set(sent) == {0}
 
 
 @pytest.mark.parametrize("field", ["loss", "null_loss", "fit", "nnz"])

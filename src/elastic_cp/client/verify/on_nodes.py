@@ -115,7 +115,8 @@ async def _recompute(result: ResultFolder, tell: OnStep, query: Query, *, is_loc
             tell("comparing the keys", 0.0)
         superseded = await keys.settle(query, schema, summary.loss_name, by_arrow=True)
     model = await asyncio.to_thread(_model, result, schema.modes)
-    count = query.kept.setdefault("ranges", exchange.range_count(query))  # Also with fewer nodes.
+    count = exchange.range_count(query, 1 + sum(own.rows.nbytes for own in model.others))
+    count = query.kept.setdefault("ranges", count)  # Also with fewer nodes.
     reading = Reading(schema, query.options, summary.loss_name, query.sources[0].holding)
 
     async def checked(

@@ -20,6 +20,8 @@ from elastic_cp.protocol.query.shares import QueryNode
 ROWS_A_RANGE = 6_000_000
 ROW_BYTES, SHARE_OF_MEMORY = 64, 0.25
 FETCHES_AT_ONCE = 16
+MOST_SENT_BYTES = 8 << 30
+"""For all ranges together, unless their rows would then fill over half of a node's memory."""
 
 
 async def get_rows(node: QueryNode, request: GetRows) -> list[Columns]:
@@ -33,10 +35,11 @@ async def fetched(node: QueryNode, wanted: Round, number: int) -> list[Columns]:
     return [own for found in await few_at_a_time(calls, FETCHES_AT_ONCE) for own in found]
 
 
-def range_count(query: Query) -> int:
-    """A multiple of the nodes, so that they end together."""
-    nodes = len(query.lent or query.shares)
-    return nodes * max(1, math.ceil(query.rows / ROWS_A_RANGE / nodes))
+def range_count(query: Query, bytes_a_range: int = 1) -> int:
+    """A multiple of the nodes, so that they end together, unless the client would send each too much."""
+    nodes, room = len(query.lent or query.shares), min(node.memory_bytes for node in query.alive) / 2
+    most = max(MOST_SENT_BYTES // bytes_a_range, math.ceil(ROW_BYTES * query.rows / room), 1)
+    return min(nodes * max(1, math.ceil(query.rows / ROWS_A_RANGE / nodes)), most)
 
 
 def rounds(query: Query, ranges: int) -> list[Round]:
