@@ -193,6 +193,24 @@ def test_an_edited_file_that_has_grown_counts_its_incomplete_rows_once(cluster, 
     assert fit(dataset, 1, cluster=cluster, modes=FITTED).summary.incomplete_rows == before
 
 
+@pytest.mark.parametrize("cause", ["an edit", "a late file"])
+def test_a_file_that_is_read_again_hides_no_new_incomplete_rows(cluster, dataset, tmp_path, cause):
+    def keyless(count):
+        return changed(taps(2, count, count), transaction=lambda _: None)
+
+    write(tmp_path / "0.csv", voided(taps(1)[:50]) + keyless(10))
+    write(tmp_path / "2.csv", rows := taps(0) + taps(1) + keyless(20))
+    write(tmp_path / "3.csv", voided(taps(1)[:50]))
+    order = "added" if cause == "an edit" else "name"
+    dataset.add(tmp_path, modes=STORED, key=KEY, order=order, drop_incomplete=True, drop_before=day(1))
+    if cause == "an edit":
+        dataset.erase({"card": [gone := rows[260]["card"]]})
+        write(tmp_path / "2.csv", [row for row in rows if row["card"] != gone])
+    write(tmp_path / "1.csv", taps(2) + keyless(3))
+    dataset.add(tmp_path)
+    assert fit(dataset, 1, cluster=cluster, modes=FITTED).summary.incomplete_rows == 33
+
+
 def test_a_correction_of_a_later_date_needs_no_word_once_its_batch_is_archived(add, tmp_path):
     add(write(tmp_path / f"batch=1/taps-{day(0)}.csv", taps(0)))
     shutil.rmtree(tmp_path / "batch=1")

@@ -184,8 +184,12 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
         new = replace(new, restored_in=dataset.version + 1, restored_past=dataset.restored_past + since)
     last_day = max(plan.undated_days.values(), default=last_usual_day(new.rows_by_day, plan.today))
     booked = {intent.notes.added[at].undated_day for at in plan.refilled}
+    counted_now = {
+        own.file.path for own in (intent.inputs.sources if intent.inputs else ()) if not own.is_counted
+    }
+    has_reread = bool(counted_now.difference(own.path for own in written.added))
     counted = unstored.after(
-        dataset.unstored, read.counts, plan.first_day, last_day, has_reread=bool(plan.again), booked=booked
+        dataset.unstored, read.counts, plan.first_day, last_day, has_reread=has_reread, booked=booked
     )
     refiles = dropped_days.refiles(dataset, columns)
     unhashed = lost_files.unhashed_before(dataset, new, plan, written.lost.forgotten, refiles=refiles)

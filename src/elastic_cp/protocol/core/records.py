@@ -103,6 +103,8 @@ class Source(msgspec.Struct, frozen=True):
     holding: Holding | None = None
     cancelled_at: tuple[str, ...] = ()
     """These three if it is a file of a dataset. The addresses have its list of cancelled rows."""
+    is_counted: bool = False
+    """An earlier add has counted its rows by day, so its reader does not."""
 
     @property
     def name(self) -> str:

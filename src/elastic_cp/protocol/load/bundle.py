@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from elastic_cp.protocol.core.watchdog import OnStep
 from elastic_cp.protocol.load.messages import ReadOrder
+from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.input import small_files
 from elastic_cp.tensor.input.batch_reader import Joined
 from elastic_cp.tensor.repeats.superseded import Superseded
@@ -30,7 +31,9 @@ class Bundle:
             (order, of_piece(read(order), order.number, order.piece)) for order in reversed(orders)
         ]
         self._read_joined, self._superseded, self._sends_keys = read_joined, superseded, sends_keys
-        runs = small_files.runs(orders, lambda order: None if order.start else order.source.file)
+        runs = small_files.runs(
+            orders, lambda own: None if own.start or own.source.is_counted else own.source.file
+        )
         self._runs = {run[0].number: run for run in runs if len(run) > 1}
         self._ahead: Placed | None = None
         self._reached, self._unsent = 0, Unsent()
@@ -60,6 +63,8 @@ class Bundle:
                 continue
             placed, self._ahead = self._ahead or next(batches, None), None
             if placed is None:
+                if order.source.is_counted:
+                    self._unsent = replace(self._unsent, seen=replace(self._unsent.seen, counts=DayCounts()))
                 stretches[order.number] = Stretch(order.number, start, self._reached, self._unsent)
                 self._unread.pop()
                 self._reached, self._unsent = 0, Unsent()

@@ -160,7 +160,9 @@ async def _to_read(
             dataset, now, [] if is_table else paths, emptied.union(named), options, view.spec.inputs
         )
         numbers = {named[at].file.path: at for at in again if at in named}
-        return [*(named[at] for at in numbers.values()), *new], replace(recognized, again=numbers)
+        lacking = dataset.lacking.union(files_read_again.to_refill(dataset, now.added, again))
+        read = (replace(named[at], is_counted=at not in lacking) for at in numbers.values())
+        return [*read, *new], replace(recognized, again=numbers)
 
     return await view.cluster.host.threads.compute(choose)
 

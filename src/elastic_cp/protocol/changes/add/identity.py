@@ -86,20 +86,13 @@ async def of_files(
     for at, source in sorted(changed.items()):
         old, new = notes.added[at], source.file
         is_whole = old.is_corrected and (new.size >= old.file.size or new.rows == old.file.rows)
-        is_unguarded = dataset.reverts or at in incomplete
-        # As a new file, it would count the rows that are not stored a second time.
-        counts_twice = (
-            options.drop_incomplete or options.where or options.leave_out
-        ) and not dataset.unhashed_before
-        if at in trimmed and (options.order != BY_ADD or not is_whole or (counts_twice and not is_unguarded)):
-            has_hashes = not (
-                dataset.reverts or old.lacks_hashes or old.lacks_before or at in dataset.lacking
-            )
-            edited += [at] * (options.order == BY_ADD and old.lost_to != () and has_hashes)
-        elif options.order != BY_ADD or (at in trimmed and is_unguarded):
+        if at in trimmed and not (options.order == BY_ADD and is_whole):
+            lacks_hashes = dataset.reverts or old.lacks_hashes or old.lacks_before or at in dataset.lacking
+            edited += [at] * (options.order == BY_ADD and old.lost_to != () and not lacks_hashes)
+        elif options.order != BY_ADD or (at in trimmed and (dataset.reverts or at in incomplete)):
             raise file_order.has_changed(new.path, dataset)
         else:
-            listing.new[new.path] = listing.named.pop(at)
+            listing.new[new.path] = replace(listing.named.pop(at), is_counted=at in trimmed)
     if not options.key:
         await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
     recognized = await compute(lambda: listing.recognized(digests, unpacked))
