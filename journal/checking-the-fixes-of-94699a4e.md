@@ -28,8 +28,12 @@ Two runs of 180 s had 17 and 18 faults. Neither passed the earlier checker as it
 
 - The first run's oracle forgot erasures at a deletion, which the product no longer does. The second run deleted with `forget_erasures=True`, and those objections went.
 - An add that overlaps a deletion is now refused, since the dataset that it meant is gone. The checker counts that as a right request that failed.
-- **Unexplained:** a client was killed in a dataset's first add, and repeated it. The repeat passed over all 41 files and left the same 151,782 rows, but made a new version, against D1.
-  The oracle then lost its place for three versions, and agreed exactly again after the next drop.
+- A client was killed in a dataset's first add, and repeated it. The repeat passed over all 41 files and left the same 151,782 rows, but made a new version, and the oracle lost its place for three versions.
+  This was most likely the checker's own doing. Its add after a refused refresh said `--reverts` in Python, but not as a command, and only commands are killed. So the repeat told the dataset something new, which rightly makes a version.
+  Those two requests give just that picture on a sound cluster, and a true repeat of either makes none. The run's record was not kept, so the very request could not be looked up.
+
+With those three mended, seed 11 ran on `c34cfd08` with two datasets on two cores. All rules on rows and versions held through 15 faults. It found that [a refresh could begin a deleted dataset](bugs/a-refresh-began-a-deleted-dataset.md).
+It also objected to an erasure that was still pending. That waited for the upload of a killed client, as it should, which the checker had stopped clearing away too early. After both fixes, seed 12 broke no rule in 14 faults, and all ten forgeries were caught.
 
 ## Tests that became looser
 

@@ -27,7 +27,7 @@ A model-run tester found the first two, and the third was known. None needs a fa
 | How it showed | Cause | Fix |
 |---|---|---|
 | A hidden file was gone. A first late file corrected nothing and was stored. A second late one then undid 50 corrections unasked. | Any stored name between the two ended the question, although the first late file's own place was only a guess. | A hidden name notes its *followers*: the next name at the time of hiding, and files that the user has let correct it. Only those end the question. |
-| With `--order added`, a file from which a rider was edited out had grown by CRLF. It counted as new, and so its rows without a key counted twice as incomplete. | Its size decided whether it was an edit or a second correction. | Where the dataset counts rows that it does not store, the hashes decide, as in the next row. |
+| With `--order added`, a file from which a rider was edited out had grown by CRLF. It counted as new, and so its rows without a key counted twice as incomplete. | Such a file may be a second correction, and readers counted the incomplete rows of every file that they read. | The plan marks the files whose rows were counted before, and their readers count nothing. |
 | With that order, a second correction in a smaller file was skipped after any erasure. So was one of rows that a later file had only repeated. | The comparison asks only whether later files have those rows' keys, and the size did the rest. | The file is read once more. A row that differs from the stored one and has never lost is new, and the add is refused, with the advice to use another name. A file with just as many rows as before also counts as not shrunk. |
 
 **Wrong guess.** Comparing the numbers of rows in the place of the sizes seemed to mend both of the last two. But they are estimates for text, and a file that is trimmed and corrected at once has fewer rows anyway.
@@ -35,9 +35,11 @@ A model-run tester found the first two, and the third was known. None needs a fa
 **Rejected.** Letting the new rows count, in the same pass and under the file's old number, would need no refusal. But a week that is unloaded and added again would then give them back to the earlier correction.
 Always taking the changed file for a new one lets its dropped rows beat their corrections. Asking about every edited file would stop the schedule after each erasure.
 
-**Cost.** An edited file that has lost rows to later ones is read a second time, in that one add. This was not timed. Notes and plans have a new field each, with a default. A name that was hidden before this has no followers, so it can be asked about once.
+**Cost.** An edited file that has lost rows to later ones is read a second time, in that one add. This was not timed. Notes and plans have new fields, with defaults. A name that was hidden before this has no followers, so it can be asked about once.
 
 **What stays.** A changed file that has shrunk is still passed over where no hash can tell: with `--reverts`, on days without hashes, and if its only news are rows that are dropped, incomplete or filtered out, or whose stored rivals have left. With `--reverts`, a Parquet file or a short text is refused if it has kept its number of rows.
-An add that reads a file again raises a day's count of incomplete rows to what it has read, and does not add to it. So it can miss late incomplete rows of that day in its new files. That was read in the code, and not run.
+An add that brings back an unloaded week or dropped days still only raises a day's counts, as described next.
 
-**Tests.** In `tests/cli/test_known_files.py`, those with `second`, `grown` or `spares` in their names.
+**A bug in this fix, and an older one.** An add that read any file again only raised each day's count of incomplete rows to what it had read. So it missed late ones in its new files: 30 for 33 in the test. A late file beside dropped rows had always done that, and now an edited file did too. The mark mends both. It also replaced the first fix of the second row, which sent grown files through the hashes and so refused true corrections.
+
+**Tests.** In `tests/cli/test_known_files.py`, those with `second`, `grown`, `spares` or `read_again` in their names.
