@@ -19,7 +19,7 @@ from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.protocol.access import input_discovery
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.overview import delete_ended
-from elastic_cp.protocol.core.datasets import named_by
+from elastic_cp.protocol.core.datasets import DatasetRecord, named_by
 from elastic_cp.protocol.core.job_ids import new_job_id
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tokens import Token
@@ -100,9 +100,8 @@ class ActingCluster(Cluster):
 
     def query(self, paths: list[str], options: InputOptions, *more: Any, **named: Any) -> Any:
         if not self._token.sees_labels and (dataset := named_by(tuple(paths))):
-            self._run(
-                self._control.counts.require(dataset, self._with_zone_rules(self._control, options, dataset))
-            )
+            record = self._run(self._control.registry.dataset(dataset))
+            self._run(self._control.counts.require(dataset, self._with_zone_rules(options, record)))
         return super().query(paths, options, *more, **named)
 
     def rules_for(self, zone: str | None) -> ZoneRules:
@@ -111,8 +110,8 @@ class ActingCluster(Cluster):
             raise InputError(why)
         return rules
 
-    def _with_zone_rules(self, control: Control, options: InputOptions, dataset: str | None) -> InputOptions:
-        own = super()._with_zone_rules(control, options, dataset).zone_rules
+    def _with_zone_rules(self, options: InputOptions, dataset: DatasetRecord | None) -> InputOptions:
+        own = super()._with_zone_rules(options, dataset).zone_rules
         return replace(options, zone_rules=self.rules_for(own.name if own else None))
 
     def whole_input(self, sent: wire.Input, files: Sequence[wire.File]) -> wire.Input:

@@ -55,7 +55,7 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.erased_filter import without_erased
 from elastic_cp.protocol.access.overview import delete_ended
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core.datasets import named_by
+from elastic_cp.protocol.core.datasets import DatasetRecord, named_by
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.registry import OnStall
 from elastic_cp.protocol.core.tokens import Role, Token
@@ -284,14 +284,13 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
             rows = rows and (rows[0], sifted)
         if uploads := [] if name and not spec.add else self._uploads(control, list(reader.inputs), upload):
             manifests.check_here(reader.inputs, uploads, reader.options)
+        if spec.change and spec.inputs:
+            dataset = self._run(control.registry.dataset(spec.change.dataset))
         if spec.add:
-            options = self._with_zone_rules(control, spec.add.options, name)
+            options = self._with_zone_rules(spec.add.options, dataset)
             spec = msgspec.structs.replace(spec, add=msgspec.structs.replace(spec.add, options=options))
         if spec.inputs:
-            options = self._with_zone_rules(
-                control, spec.options, spec.change.dataset if spec.change else name
-            )
-            spec = msgspec.structs.replace(spec, options=options)
+            spec = msgspec.structs.replace(spec, options=self._with_zone_rules(spec.options, dataset))
         known = self._known_folders(control) if reader.inputs and not named_by(reader.inputs) else ()
         add = spec.add and msgspec.structs.replace(spec.add, known_folders=known)
         spec = msgspec.structs.replace(
@@ -307,12 +306,11 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         later = self._run(control.registry.folders()).changes.folders
         return (*self.config.data_folders, *(each.path for each in later))
 
-    def _with_zone_rules(self, control: Control, options: InputOptions, dataset: str | None) -> InputOptions:
+    def _with_zone_rules(self, options: InputOptions, dataset: DatasetRecord | None) -> InputOptions:
         """The nodes may have other releases of `tzdata`."""
         zone = options.timezone
         if dataset and (not zone or "timezone" in options.borrowed):
-            record = self._run(control.registry.dataset(dataset))
-            zone = (record.options.timezone if record else None) or zone
+            zone = dataset.options.timezone or zone
         return msgspec.structs.replace(options, zone_rules=rules_for(zone))
 
     def dataset(self, name: str) -> Dataset:
