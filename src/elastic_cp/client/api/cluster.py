@@ -383,7 +383,9 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
 
         if not (self.config.is_local or named_by(tuple(paths))):
             Comparison(self._control, self._run, paths).require_seen(self.config)
-        options = self._with_zone_rules(self._control, options, named_by(tuple(paths)))
+        name = named_by(tuple(paths))
+        record = self._run(self._control.registry.dataset(name)) if name else None
+        options = self._with_zone_rules(options, record)
         return self._bridge.run(run_query(self._control, paths, options, work), errands)
 
     def _job(self, id: str) -> Job:

@@ -10,9 +10,10 @@ Rules:
 - A row that is read again only for its key supersedes new rows, but no stored one. Its own loss is noted.
 """
 
-from collections import Counter
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -20,11 +21,19 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.stored.columns import FILE, VOID, Column, each, week_of
 from elastic_cp.tensor.stored.lost_rows import Hasher, LostRows
-from elastic_cp.tensor.stored.row_matcher import ORIGIN, are_stored, compared_columns, first_equals, without
+from elastic_cp.tensor.stored.row_matcher import (
+    ORIGIN,
+    are_stored,
+    compared_columns,
+    first_equals,
+    is_among,
+    without,
+)
 from elastic_cp.tensor.stored.rows import Rows, prefixes
 
 TABLE_RANK = -1
 """Of a table from memory. It supersedes all files with lower numbers, and all others supersede it."""
+_OUTCOMES_AT_ONCE = 64
 _MARK = np.uint64(0x9E3779B97F4A7C15)
 """Turns a row's hash into that of its mark."""
 
@@ -53,13 +62,15 @@ class Outcome(msgspec.Struct, frozen=True):
 
     @staticmethod
     def total(parts: Sequence["Outcome"]) -> "Outcome":
-        def summed(name: str) -> list[tuple[int, ...]]:
-            rows = Counter[tuple[int, ...]]()
-            for *files, count in (item for own in parts for item in getattr(own, name)):
-                rows[*files] += count
-            return [(*files, count) for files, count in sorted(rows.items())]
+        return Outcome(*(summed(getattr(own, name) for own in parts) for name in Outcome.__struct_fields__))
 
-        return msgspec.convert({name: summed(name) for name in Outcome.__struct_fields__}, Outcome)
+
+def summed(lists: Iterable[Iterable[tuple[int, ...]]]) -> list[Any]:
+    """Items that differ only in their last numbers become one, with the sum of those. They are sorted."""
+    rows = defaultdict[tuple[int, ...], int](int)
+    for item in itertools.chain.from_iterable(lists):
+        rows[item[:-1]] += item[-1]
+    return [(*files, count) for files, count in sorted(rows.items())]
 
 
 class Unhashed(msgspec.Struct, frozen=True, eq=False, kw_only=True):
@@ -160,7 +171,11 @@ class Contest:
         self._ordering = [at for at, own in enumerate(columns) if own.role == "order"]
         self._ranks, self._reverts, self._read_again = ranks, reverts, read_again
         self._unhashed, self._are_erased = None if reverts else unhashed, are_erased
-        self.outcome = Outcome()
+        self._outcomes: list[Outcome] = []
+
+    @property
+    def outcome(self) -> Outcome:
+        return Outcome.total(self._outcomes)
 
     def settle(self, new: Rows, rivals: Sequence[Rows], are_wanted: Callable[[Rows], Array | int]) -> Settled:
         """`rivals` has the stored rows with their keys. `are_wanted` tells the new ones to be stored."""
@@ -181,7 +196,8 @@ class Contest:
         is_mixed = field.last_of(field.run != field.run[field.last]) >= 0
         is_hashed = (is_mixed | field.sorted(is_suspect[is_met])) & (self._reverts is not True)
         hashes = field.hashes(self._hasher, is_hashed)
-        is_noted = is_hashed & np.isin(hashes, known.hashes if known else ())
+        remembered = known.hashes if known else hashes[:0]
+        is_noted = is_hashed & is_among(hashes, remembered)
         days = np.maximum(field.sorted(self._hasher.days(field.rows)), 0)
         is_read_again = (
             field.is_new & ~self._are_fresh(field) & (days >= (unhashed.before if unhashed else 0))
@@ -189,13 +205,13 @@ class Contest:
         has_lost_unnoted = (
             is_hashed & is_read_again & (field.places < field.stored) & ~field.equals(field.stored)
         )
-        has_lost = is_noted | is_hashed & np.isin(hashes, hashes[has_lost_unnoted])
+        has_lost = is_noted | is_hashed & is_among(hashes, hashes[has_lost_unnoted])
         if (is_unseen := has_lost_unnoted & ~is_noted).any():
             is_unseen &= field.sorted(~self._are_erased(field.rows) & (field.rows.columns[VOID] == 0))
             self._note(
                 unseen=_counted(is_unseen & (days >= (unhashed.first_day if unhashed else 0)), field.files)
             )
-        is_marked = is_hashed & np.isin(hashes ^ _MARK, known.hashes if known else ())
+        is_marked = is_hashed & is_among(hashes ^ _MARK, remembered)
         if self._reverts is None:
             self._note(reverted=_counted(self._are_reverts(field, has_lost), field.files))
         winner = self._winners(field, days, hashes, has_lost, is_marked)
@@ -233,9 +249,9 @@ class Contest:
         found = np.zeros(rows.size, np.bool_)
         if known:
             own = prefixes(rows.labels)
-            at = np.flatnonzero(np.repeat(np.isin(own, known.prefixes), rows.lengths))
+            at = np.flatnonzero(np.repeat(is_among(own, known.prefixes), rows.lengths))
             ours = np.repeat(own, rows.lengths)[at] << 24 ^ self._hasher.days(rows)[at]
-            found[at] = np.isin(ours, known.prefixes.astype(np.int64) << 24 ^ known.days)
+            found[at] = is_among(ours, known.prefixes.astype(np.int64) << 24 ^ known.days)
         return found
 
     def _field(self, rows: Rows, groups: Array) -> _Field:
@@ -253,7 +269,9 @@ class Contest:
         return np.asarray(ranks)
 
     def _note(self, **counted: list[tuple[int, ...]]) -> None:
-        self.outcome = Outcome.total([self.outcome, msgspec.convert(counted, Outcome)])
+        self._outcomes.append(msgspec.convert(counted, Outcome))
+        if len(self._outcomes) >= _OUTCOMES_AT_ONCE:
+            self._outcomes = [self.outcome]
 
     def _are_fresh(self, field: _Field) -> Array:
         return np.asarray(field.is_new & ~np.isin(field.files, self._read_again))

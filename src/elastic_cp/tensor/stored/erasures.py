@@ -21,6 +21,7 @@ import pyarrow.compute as pc
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import text_array
+from elastic_cp.tensor.bindings import call
 from elastic_cp.tensor.labelling import marks
 from elastic_cp.tensor.labelling.forms import canonical, loosest
 from elastic_cp.tensor.labelling.labels import Labels
@@ -29,6 +30,7 @@ from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 SALT_BYTES = 16
 DIGEST = np.dtype([("sieve", "<u4"), ("hash", "V16")])
+_LOOSE = b"loose"
 _SIEVE_BITS = 22
 _SIEVE_MASK = (1 << _SIEVE_BITS) - 1
 _MOST_ZEROS = 256
@@ -170,9 +172,16 @@ def has_more(one: bytes, other: bytes) -> bool:
 
 def tags(labels: Labels, salt: bytes) -> Array:
     """uint64: the first four bytes of each label's exact digest, and of its loose one."""
-    texts = labels.as_text()
-    pairs = zip(_hashes(texts, salt), _hashes(_loosest(texts), salt, is_loose=True), strict=True)
-    return np.frombuffer(b"".join(exact[:4] + loose[:4] for exact, loose in pairs), np.uint64)
+    texts, key, halves = (
+        labels.as_text(),
+        np.frombuffer(salt, np.uint8),
+        np.empty((2, len(labels)), np.uint32),
+    )
+    for own, person, half in zip((texts, _loosest(texts)), (b"", _LOOSE), halves, strict=True):
+        call(
+            "tags_hash", own.pointer(), key, len(key), np.frombuffer(person.ljust(16, b"\0"), np.uint64), half
+        )
+    return halves.T.copy().view(np.uint64).ravel()
 
 
 class Erased:
@@ -261,7 +270,7 @@ def _integer_sieves(labels: Sequence[str], salt: bytes) -> Array:
 
 
 def _hashes(labels: Labels, salt: bytes, *, is_loose: bool = False) -> list[bytes]:
-    salted, found = hashlib.blake2b(digest_size=16, key=salt, person=b"loose" * is_loose), []
+    salted, found = hashlib.blake2b(digest_size=16, key=salt, person=_LOOSE * is_loose), []
     for text in labels.as_text().to_arrow().cast("large_binary").to_pylist():
         (own := salted.copy()).update(text)
         found.append(own.digest())

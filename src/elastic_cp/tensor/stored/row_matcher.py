@@ -231,7 +231,14 @@ def _may_be_cut(is_round: Array, files: Array, copies: Array) -> Array:
 
 
 def without(rows: Rows, origins: Array) -> Rows:
-    return rows.only(np.isin(rows.columns[ORIGIN], origins, invert=True)) if len(origins) else rows
+    return rows.only(~is_among(each(rows.columns[ORIGIN], rows.size), origins)) if len(origins) else rows
+
+
+def is_among(items: Array, others: Array) -> Array:
+    """As `np.isin`, which takes several times as long."""
+    if not len(others := np.sort(others)):
+        return np.zeros(len(items), np.bool_)
+    return np.asarray(others.take(others.searchsorted(items), mode="clip") == items)
 
 
 def rows_of_labels(labels: Labels, lengths: Array, hashes: Array) -> Array:
