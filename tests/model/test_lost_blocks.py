@@ -49,7 +49,8 @@ def go_on(job, lost=(), counts=None):
     job.controller, others = new, [own for b, own in (counts or {}).items() if b not in lost]
     for block in lost:
         job.replicas[block] = replica = job._make_replica(block)
-        rest = {n: job.center[n][0] * course.running.mass - sum(own[n] for own in others) for n in (1, 2)}
+        shared = range(1, len(job.center))
+        rest = {n: job.center[n][0] * course.running.mass - sum(own[n] for own in others) for n in shared}
         replica.counts = counts[block] = {
             n: np.maximum(own / len(lost), 0).astype(np.float32) for n, own in rest.items()
         }
@@ -86,26 +87,17 @@ def test_the_center_holds_each_blocks_counts_once_and_the_fit_ends_as_well(tenso
     assert job.verdict is Verdict.CONVERGED and job.fit() > 0.997 * plain.fit()
 
 
-def test_a_block_that_was_lost_before_the_fit_seemed_to_converge_must_exchange_again():
-    lost = LostBlocks()
-    lost.note([3], step=4)
-    assert not lost.allow_convergence(7) and lost.are_awaited([0, 1]) and not lost.are_awaited([3])
-    lost.note([5], step=8)
-    lost.heard([3])
-    assert lost.allow_convergence(12)
-
-
-def test_a_block_whose_counts_have_become_an_estimate_must_exchange_again():
+def test_a_lost_block_is_only_late_until_its_counts_become_a_guess():
     lost = LostBlocks()
     lost.note([1, 2], step=6)
-    assert lost.allow_convergence(7)
+    assert lost.allow_convergence() and not lost.are_awaited([0])
     lost.heard([1])
-    assert not lost.allow_convergence(8)
+    assert not lost.allow_convergence() and lost.are_awaited([0, 1]) and not lost.are_awaited([2])
     lost.note([2, 4], step=8)
     lost.heard([2])
-    assert not lost.allow_convergence(9)
+    assert not lost.allow_convergence()
     lost.heard([4])
-    assert lost.allow_convergence(10)
+    assert lost.allow_convergence()
 
 
 @pytest.mark.parametrize("outlives_an_epoch", [False, True])

@@ -58,7 +58,7 @@ async def lose_two_in_turn(world, lose_one=at_its_first_order):
     before, after = ({p.request.epoch.number: p.request.destinations for p in plans}[n] for n in (2, 3))
     heirs = Counter(after[block] for block in before if before[block] != after[block])
     lost = Counter(before.values())[other.member.address]
-    assert sorted(heirs.values()) == {3: [1, 1, 1], 4: [1, 1, 2]}[lost]
+    assert sorted(heirs.values()) == [1] * lost == [1, 1]
     one.start()
     other.start()
 

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from elastic_cp.model.search import samples
-from elastic_cp.protocol.assignment import range_assignment, reassignment
+from elastic_cp.protocol.assignment import range_assignment
 from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.epochs import allocation
 from elastic_cp.protocol.load import copies, grid_choice
@@ -28,7 +28,7 @@ def as_if_many(world, nodes_a_spare=4):
         (range_assignment, "LEAST_ENTRIES", 1),
         (grid_choice, "FINE_BLOCK_ROWS", 1),
         (grid_choice, "FEW_NODES", 4),
-        (reassignment, "FEW_SLICES", 0.4),
+        (range_assignment, "FEW_SLICES", 0.4),
     ]
     return world
 

@@ -19,7 +19,7 @@ In TRAIN, each round of progress estimates leads to one of these:
     converged, on sampled zeros    with few slices, go on with thorough steps until those converge too
     converged, and precise         finish
     the next is expected to be   let the last refit estimate it; if it is not, train on
-    converged, but for a lost block   wait until it has exchanged again (`lost_blocks.py`)
+    converged, but on a guess      wait until the lost blocks have exchanged again (`lost_blocks.py`)
     the next may be              where passes are long, look: estimate progress without a pass
 
 The controller does no I/O, and knows no time but the `now` that it is given.
@@ -480,12 +480,10 @@ class Controller:
         is_flat = self._progress_estimates.residual <= 1 and (
             self._problem.warm or self._running.estimated != 1
         )
-        if NEAR_CONVERGENCE < self._progress_estimates.residual < math.inf:
-            self._running.lost.converged_in = None
         return is_flat and self._is_refined(range(self._problem.blocks)) and self._has_every_block()
 
     def _has_every_block(self) -> bool:
-        return self._running.lost.allow_convergence(self._lateness.steps)
+        return self._running.lost.allow_convergence()
 
     def _is_refined(self, blocks: Iterable[int]) -> bool:
         """Whether their proposals, even if late, are of all their slices and of today's step size."""

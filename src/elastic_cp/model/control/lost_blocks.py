@@ -1,14 +1,10 @@
 """The blocks that were lost and have not exchanged since, and whether a fit may converge without them.
 
-The center still holds such a block's counts. Blocks that were lost together inherit shares of their sum, so
-once one of them has exchanged, the center holds only an estimate of the others' counts.
+The center still holds such a block's counts, so it is late as a slow block is (`lateness.py`). But blocks
+that were lost together inherit shares of their sum. Once one of them has exchanged, the center holds only a
+guess of the others' counts, and no evidence counts until those have exchanged too.
 
-Rules:
-- A block that was lost before the fit first seemed to converge must exchange again. Later losses do not put
-  the end off, since those blocks' counts are as fresh as the evidence.
-- So must a block whose counts are only an estimate.
-
-This only says when the evidence counts. The final center never holds inherited counts (`Plan.closes`).
+The final center never holds inherited counts (`Plan.closes`).
 """
 
 from collections.abc import Collection
@@ -21,10 +17,8 @@ ESTIMATED = -2
 class LostBlocks(msgspec.Struct):
     since: dict[int, int] = {}
     """By block: the last step before its loss, or ESTIMATED. Those with the same one were lost together."""
-    converged_in: int | None = None
-    """The step in which the fit first seemed to converge."""
     is_waiting: bool = False
-    """Whether only they keep it from ending."""
+    """Whether only they keep the fit from ending."""
 
     def note(self, blocks: Collection[int], step: int) -> None:
         earliest = min((self.since.get(block, step) for block in blocks), default=step)
@@ -41,10 +35,8 @@ class LostBlocks(msgspec.Struct):
     def leave_a_guess(self) -> bool:
         return ESTIMATED in self.since.values()
 
-    def allow_convergence(self, step: int) -> bool:
-        """`step` has just measured the center of the step before it."""
-        self.converged_in = first = step if self.converged_in is None else self.converged_in
-        self.is_waiting = any(own < first - 1 for own in self.since.values())
+    def allow_convergence(self) -> bool:
+        self.is_waiting = self.leave_a_guess
         return not self.is_waiting
 
     def are_awaited(self, ready: Collection[int]) -> bool:

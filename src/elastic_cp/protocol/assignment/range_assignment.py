@@ -8,6 +8,7 @@ layout, on which the search and the training run as on any other.
 - Work moves only between epochs, so a node that still works on its old ranges is fenced off.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -37,8 +38,10 @@ LEAST_ENTRIES = ROWS_A_NODE // 2
 """Of a block that is worth cutting up, and of one that is made for a new node."""
 LEAST_GAIN = 1.2
 """How many times as fast an assignment must make the slowest node."""
-CALM_S = 6.0
-"""After a failure, before whole blocks are cut up."""
+CALM_S = 7.0
+"""Failures that are closer together leave an assignment no time to pay."""
+FEW_SLICES = 1 / 16
+"""Of all. Under `elastic`, nodes that have second blocks and no more slices than this hold nobody up."""
 MOST_FETCHED = 0.4
 """Of a share, while failures keep coming: all wait for the fetch and refit, and the epoch may be short."""
 
@@ -97,27 +100,42 @@ def can_reassign(view: View) -> bool:
 
 
 def is_put_off(view: View, layout: Layout) -> bool:
-    """Whether the blocks stay whole after a failure. Only whole ones can join late, and more may fail.
+    """Whether the blocks stay whole for fear of more failures. Only whole ones can join late.
 
     Giving an assignment up has every node fetch and refit a block, so a mere burst of failures does not.
     """
-    if not outlives_epochs(layout.problem):
+    if not (outlives_epochs(layout.problem) and keeps_failing(view)):
         return False
     if any(opened.ranges for opened in view.opened.values()):
-        lately, earlier = _failures_within(view, 1.5 * CALM_S), _failures_within(view, 4 * CALM_S)
-        return copies.are_all_stored(view) and lately > 0 and earlier - lately > 1
-    return keeps_failing(view) or (bool(_periods(view)) and _failures_within(view, CALM_S) > 0)
+        return copies.are_all_stored(view) and any(CALM_S < age < 3 * CALM_S for age in _ages(view))
+    return True
+
+
+def stays_whole(view: View, layout: Layout) -> bool:
+    """Whether the epoch begins without weighing an assignment, for which all workers would wait.
+
+    A node with two blocks halves the pace of a small cluster, but holds nobody up in a large one.
+    """
+    if is_put_off(view, layout):
+        return True
+    if not outlives_epochs(layout.problem) or any(opened.ranges for opened in view.opened.values()):
+        return False
+    periods, blocks = _periods(view), layout.grid.blocks
+    is_unplanned = _ages(view)[0] < CALM_S or not all(each.is_last for each in periods)
+    is_slight = 2 * (blocks - len(view.workers)) <= FEW_SLICES * blocks
+    return is_unplanned and (is_slight or any(each.is_last for each in periods))
 
 
 def keeps_failing(view: View) -> bool:
-    return _failures_within(view, 2 * CALM_S) > 1
+    latest, before, *_ = _ages(view)
+    return latest < CALM_S and before < latest + CALM_S
 
 
-def _failures_within(view: View, seconds: float) -> int:
+def _ages(view: View) -> list[float]:
+    """Of the job's failures, from the latest on, and then two that are infinite."""
     time, events = view.cluster.host.wall_clock(), view.writer.record.events
-    return min(
-        sum(each.kind == "failure" and time - each.time < seconds for each in events), view.writer.losses()
-    )
+    ages = sorted(time - each.time for each in events if each.kind == "failure")
+    return [*ages[: view.writer.losses()], math.inf, math.inf]
 
 
 def _periods(view: View) -> list[PeriodState]:
@@ -150,8 +168,7 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Assignment
     """
     if can_reassign(view) and (not is_searching or any(opened.ranges for opened in view.opened.values())):
         whole, found = await copies.places(view, layout), await holdings.find(view, layout)
-        is_even = len(set(whole)) == len(whole) and any(not each.is_last for each in _periods(view))
-        is_due = not (is_even or is_put_off(view, layout)) and _is_due(view, layout, whole, found)
+        is_due = not stays_whole(view, layout) and _is_due(view, layout, whole, found)
         if is_due and _fits(view, layout, found):
             is_hurried = holdings.missing(layout, found) and view.writer.losses() > 1
             found = await with_the_missing(view, layout, whole, found)

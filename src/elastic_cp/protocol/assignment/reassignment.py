@@ -28,8 +28,6 @@ COST_S_A_NODE = 0.005
 """The coordinator's part. Among 499 machines an assignment cost 1.5 to 2.7 s, and a pass 0.12 to 0.27 s."""
 FALL_A_PERIOD = 2.0
 """Of the residual, which is at most 1 converged."""
-FEW_SLICES = 1 / 16
-"""Of all. Under `elastic`, nodes that have second blocks and no more slices than this hold nobody up."""
 JOINING_S = 0.5
 """Machines come in groups, and one assignment can take them all."""
 
@@ -53,7 +51,8 @@ class Pacing:
         """A placing that left so much, as for want of memory, would leave it again."""
         self._can_join = not was_weighed and len(self._slices) < len(view.blocks)
         doubled = sum(self._slices[node] for node, count in Counter(view.blocks).items() if count > 1)
-        self._is_slight = outlives_epochs(layout.problem) and 0 < doubled <= FEW_SLICES * self._slices.total()
+        few = range_assignment.FEW_SLICES * self._slices.total()
+        self._is_slight = outlives_epochs(layout.problem) and 0 < doubled <= few
         """Then second blocks must first have cost as much as the pause in which they would be handed out."""
         self._known = {node for node in view.usable if not self._members.is_slow(node)} | {*view.workers}
         self._is_preparing = False

@@ -64,7 +64,7 @@ class Fit:
         if not self._has_loaded:
             self._assignment = await repartition.place(view, self._stored, is_searching=self._must_search)
             self._layout = self._assignment.layout if self._assignment else self._stored
-        is_put_off = self._has_loaded or self._must_search or reassigning.is_put_off(view, self._stored)
+        is_put_off = self._has_loaded or self._must_search or reassigning.stays_whole(view, self._stored)
         was_weighed = bool(self._assignment) or not is_put_off
         if self._must_search and not self._assignment and reassigning.keeps_failing(view):
             await self._store_first()

@@ -128,12 +128,18 @@ class Upkeep:
             scope.close()
 
     async def _rescue_datasets(self, scope: Scope) -> None:
-        """Once a machine has vanished, a dataset waits for no job's repair, and for no other duty."""
+        """Once a machine has vanished, a dataset waits for no other repair or duty. After two, nor a fit."""
         while True:
             await self._members.changed.until(self._root.vanishings.are_expected)
-            for record in filter(self._is_due, self._catalog.datasets.values()):
+            kept: list[Kept] = [*self._catalog.datasets.values(), *self._catalog.unended.values()]
+            for record in filter(self._is_due, filter(self._is_pressed, kept)):
                 scope.spawn(self._take_turn(record))
             await asyncio.sleep(HURRIED_LOOK_S)
+
+    def _is_pressed(self, record: Kept) -> bool:
+        if isinstance(record, JobRecord):
+            return bool(record.layout) and not record.ended and self._is_in_a_hurry()
+        return self._root.vanishings.are_expected()
 
     def _is_due(self, record: Kept) -> bool:
         if isinstance(record, JobRecord) and record.deleted:
@@ -441,11 +447,11 @@ class Upkeep:
         usable: list[Member],
         sound: set[tuple[str, Member]],
     ) -> bool:
-        """After a machine has vanished, a dataset's files with so many copies get another. False if none."""
-        if not (isinstance(record, DatasetRecord) and self._root.vanishings.are_expected()):
+        """After a machine has vanished, the files with so many copies get another. False if none."""
+        if not self._is_pressed(record):
             return False
         short = {name: file for name, file in files.items() if len(found.of(name)) == copies}
-        if short and copies == 1 and self._is_in_a_hurry():
+        if short and copies == 1 and isinstance(record, DatasetRecord) and self._is_in_a_hurry():
             self._cluster.last_copies.note_found(record.id)
         topology = Topology(usable, by_names=not self._is_in_a_hurry())
         await repair_plan.copy_once(self.down(), short, found, usable, topology, sound)

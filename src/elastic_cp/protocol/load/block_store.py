@@ -1,5 +1,6 @@
 """A node's part in storing its blocks, and in bringing them back."""
 
+import asyncio
 import copy
 import math
 from collections.abc import Awaitable, Callable, Sequence
@@ -13,7 +14,7 @@ from elastic_cp.model.block import Block
 from elastic_cp.model.paging.paged import Appender, rows_a_page
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.stored import Stored
-from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.epochs.memory_budget import room_for_fetching
 from elastic_cp.protocol.epochs.session import HeldBlock, Session, Span
 from elastic_cp.protocol.load import messages as m
@@ -22,6 +23,9 @@ from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.blocks.block_compression import expand_block, squeeze_block
 
 T = TypeVar("T")
+
+FETCHED_AT_ONCE = 4
+"""Blocks. Their holders are busy training, so one at a time would leave the node waiting."""
 
 
 class StoredBlock(msgspec.Struct, frozen=True):
@@ -56,9 +60,14 @@ class Keeping:
         for index in blocks.keys() - request.blocks.keys():
             del blocks[index]
             self._session.periods.drop(index)
-        for index, files in request.blocks.items():
-            if files is not None:
+        is_tight = any(files and files[1:] for files in request.blocks.values())
+        turns = asyncio.Semaphore(1 if is_tight else FETCHED_AT_ONCE)
+
+        async def fetch(index: int, files: Sequence[Located]) -> None:
+            async with turns:
                 blocks[index] = await (self._fetch_runs(files) if files[1:] else self._fetch(files[0]))
+
+        await every(fetch(index, files) for index, files in request.blocks.items() if files is not None)
         if request.spills and self._session.pool.budget < math.inf:
             await self._session.scope.once("spill", partial(self._session.spill_blocks, 0))
 

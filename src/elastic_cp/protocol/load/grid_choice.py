@@ -32,7 +32,8 @@ from elastic_cp.tensor.source import Schema
 from elastic_cp.tensor.stored.columns import range_grid
 
 SURVEYED_PIECES = 32
-FINE_BLOCKS_A_NODE, FINE_BLOCK_ROWS, MOST_FINE_BLOCKS = 4, 1_000_000, 512
+FINE_BLOCKS_A_NODE, FINE_BLOCK_ROWS, MOST_FINE_BLOCKS = 2, 1_000_000, 512
+"""Each block exchanges all the shared rows, so four a node would double the time of a step."""
 FEW_NODES = 32
 """Among more, a lost node's share is too small for the others to begin again, or to take second blocks."""
 BUILT_WEIGHT = 0.2
@@ -127,7 +128,7 @@ def _fine_count(view: View, inputs: Inputs, grid: Grid) -> int:
 
 
 def _is_fine(view: View, inputs: Inputs, grid: Grid) -> bool:
-    return 0 < _fine_count(view, inputs, grid) < 2 * grid.blocks
+    return 0 < _fine_count(view, inputs, grid) < 1.5 * grid.blocks
 
 
 def _fits_twice(view: View, memory: needs.Memory) -> bool:

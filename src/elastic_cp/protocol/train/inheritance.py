@@ -7,6 +7,7 @@ stays exact.
 
 import asyncio
 import functools
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeAlias
@@ -204,9 +205,11 @@ async def add_counts(session: Session, request: AddCounts) -> Counts:
 
 
 async def _sum_of(session: Session, holders: Holders, subsets: Subsets, own: Counts | None = None) -> Counts:
-    """Neighbours add theirs up first, as in the tree. Large terms are fetched a few at a time."""
-    size = 1 if len(holders) <= tree.WIDEST else math.ceil(math.sqrt(len(holders)))
-    groups = [holders[at : at + size] for at in range(0, len(holders), size)]
+    """Each node and then neighbours add theirs up first. Large terms are fetched a few at a time."""
+    nodes = [tuple(own) for _, own in itertools.groupby(holders, lambda holder: holder[0])]
+    terms = nodes if len(nodes) > 1 else [(holder,) for holder in holders]
+    size = 1 if len(terms) <= tree.WIDEST else math.ceil(math.sqrt(len(terms)))
+    groups = [tuple(itertools.chain(*terms[at : at + size])) for at in range(0, len(terms), size)]
     rows = sum(subset.count for subset in subsets.values())
     at_once, total = max(2, ROWS_AT_ONCE // (rows + 1)), dict[int, Array]()
 
@@ -219,9 +222,9 @@ async def _sum_of(session: Session, holders: Holders, subsets: Subsets, own: Cou
                     total[mode] = counts.astype(np.float64)
 
     for first in range(0, max(len(groups), 1), at_once):
-        terms = await every(
+        sums = await every(
             session.peers.insist(each[0][0], AddCounts(session.epoch, each, subsets))
             for each in groups[first : first + at_once]
         )
-        await session.threads.quick(functools.partial(add, [own, *terms] if own and not first else terms))
+        await session.threads.quick(functools.partial(add, [own, *sums] if own and not first else sums))
     return await session.threads.quick(lambda: {mode: own.astype(np.float32) for mode, own in total.items()})

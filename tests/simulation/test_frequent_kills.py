@@ -1,0 +1,74 @@
+"""What lets a fit end as machines go. See journal/bugs/a-fit-has-no-end-under-frequent-kills.md."""
+
+import asyncio
+
+import pytest
+
+from elastic_cp.protocol.assignment import range_assignment
+from tests.simulation import users
+from tests.simulation.scenarios import finished, followers, holders, play, request, training
+from tests.simulation.test_loading import requests
+from tests.simulation.test_range_assignment import play_reassigning
+from tests.simulation.world import World
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_new_leader_replaces_a_running_fits_copies_at_once(seed):
+    async def story(world):
+        job = await training(world, exchanges=200)
+        await users.until(world, lambda: world.records[job].layout.loaded)
+        for number, lost in enumerate([followers(world)[0], world.leader]):
+            lost.lose_power()
+            world.add_place(f"new{number}").start()
+            await asyncio.sleep(2.6)
+        layout = world.records[job].layout
+        for name in (*layout.blocks.saved(), *layout.dictionaries.saved()):
+            assert sum(place.powered for place in holders(world, name)) >= 3
+        await world.control.cancel(job)
+        for place in world.places:
+            place.start()
+
+    play(story, World(seed, 7))
+
+
+def test_a_small_cluster_shares_a_lost_block_out_at_once():
+    """A second block on one node would halve the pace of every step."""
+
+    async def story(world, assignments):
+        job = await training(world, exchanges=12, period_ms=500)
+        await users.until(world, lambda: world.records[job].layout.loaded)
+        epoch = world.records[job].epoch
+        followers(world)[0].kill()
+        assert (await finished(world, job)).epoch == epoch + 1
+        assert list(assignments) == [(job, epoch + 1)]
+
+    play_reassigning(story)
+
+
+@pytest.mark.parametrize("fault", ["a loss before the first step", "a slow machine"])
+def test_a_large_cluster_does_not_wait_for_an_assignment_to_spare_one_node_a_second_block(fault, monkeypatch):
+    async def story(world, assignments):
+        job, victim = await users.submit(world, exchanges=14, period_ms=300), followers(world)[0]
+        works = requests(world, "Work")
+        if fault == "a slow machine":
+            await world.when(request("Ready"), lambda _: setattr(victim, "slowness", 8))
+        else:
+            await world.when(request("Serve"), lambda _: victim.kill())
+        await users.until(world, lambda: any(each.request.epoch.number > 1 for each in works))
+        assert not assignments
+        await finished(world, job)
+
+    monkeypatch.setattr(range_assignment, "FEW_SLICES", 0.4)
+    play_reassigning(story)
+
+
+def test_a_nodes_blocks_add_their_counts_up_before_an_heir_gets_them():
+    async def story(world):
+        job = await training(world, grid=(8, 1, 1), exchanges=20)
+        await users.until(world, lambda: world.records[job].layout.loaded)
+        sums = requests(world, "AddCounts")
+        followers(world)[0].kill()
+        await finished(world, job)
+        assert 0 < sum(each.caller.place is not each.callee for each in sums) <= 3
+
+    play(story, World(0, 4))
