@@ -122,14 +122,18 @@ def is_within(url: str, prefix: str) -> bool:
     return _is_plain(url) and f"{url}/".startswith(f"{prefix.rstrip('/')}/")
 
 
-def sizes_under(prefix: str) -> dict[str, int]:
-    """Every object below the prefix, at any depth, but for those by which some programs stand for folders."""
+def sizes_under(prefix: str, is_meant: Callable[[str], bool] = bool) -> dict[str, int]:
+    """Every object below the prefix, at any depth, but for those by which some programs stand for folders.
+
+    One with an odd key is refused if it `is_meant`, with or without the odd parts, and otherwise left out.
+    """
     sizes, bucket = {}, _split(prefix)[0]
     for each in _below(prefix):
         if not (url := f"{SCHEME}{bucket}/{each['Key']}").endswith("/"):
-            if not _is_plain(url):
+            if _is_plain(url):
+                sizes[url] = each["Size"]
+            elif is_meant(url) or is_meant(SCHEME + "/".join(filter(_is_plain, url.split("/")[2:]))):
                 raise InputError(f"{url}: a key with '//', '.' or '..' in it cannot be used")
-            sizes[url] = each["Size"]
     return sizes
 
 

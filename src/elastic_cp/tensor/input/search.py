@@ -76,7 +76,7 @@ class Search:
         """With their sizes. One listing serves for the glob, the folders and the marks of a lake's table."""
         check_allowed(root := fixed_part(pattern), self._allowed)
         with readable(pattern):
-            listed = _under_or_at(root) if root == pattern else objects.sizes_under(root)
+            listed = _under_or_at(root) if root == pattern else _under(root, pattern)
         names: dict[str, set[str]] = defaultdict(set)
         for url in listed:
             while len(url) > len(root):
@@ -291,9 +291,13 @@ def _is_object(url: str) -> bool:
     return False
 
 
+def _under(prefix: str, pattern: str) -> dict[str, int]:
+    return objects.sizes_under(prefix, lambda url: matches(pattern, url))
+
+
 def _under_or_at(url: str) -> dict[str, int]:
     """A key can name a file and a folder at once. An empty object only stands for the folder."""
-    below = objects.sizes_under(url)
+    below = _under(url, url)
     has_data = any(matches(url, each) for each in below)
     # The keys may allow listings below the prefix alone.
     with suppress(OSError) if has_data else nullcontext():
@@ -314,7 +318,7 @@ def _both(url: str) -> InputError:
 
 
 def _objects_in(prefix: str) -> list[str]:
-    return [url[len(prefix) + 1 :] for url in objects.sizes_under(prefix)]
+    return [url[len(prefix) + 1 :] for url in objects.sizes_under(prefix, lambda _: False)]
 
 
 def fixed_part(pattern: str) -> str:
