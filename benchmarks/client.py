@@ -15,10 +15,12 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import elastic_cp
-from elastic_cp.client.api import job as jobs
-from elastic_cp.protocol.access.shard_renderer import Render
+from elastic_cp.client.api import exporter
+from elastic_cp.protocol.access import early_labels
+from elastic_cp.protocol.access.shard_renderer import Render, RenderLabels
 
 TIME_LIMIT_S = 0.5
 
@@ -42,13 +44,15 @@ def throttle(cluster: elastic_cp.Cluster, bytes_per_s: float) -> None:
     async def over_the_link(address, request):
         nonlocal free_at
         reply = await call(address, request)
-        if isinstance(request, Render):
-            free_at = max(free_at, time.monotonic()) + sum(map(len, reply.files.values())) / bytes_per_s
+        if isinstance(request, Render | RenderLabels):
+            sent = reply.files.values() if isinstance(request, Render) else reply
+            free_at = max(free_at, time.monotonic()) + sum(map(len, sent)) / bytes_per_s
             await asyncio.sleep(free_at - time.monotonic())
         return reply
 
     network.call = over_the_link
-    jobs.for_nodes = lambda out, staging: None  # As if no node saw the client's disk.
+    exporter.for_nodes = lambda out, staging: None  # As if no node saw the client's disk.
+    early_labels.placement = SimpleNamespace(share_a_host=lambda members: False)
 
 
 def standing(args: argparse.Namespace, folder: Path) -> list[dict[str, float]]:

@@ -139,6 +139,7 @@ def measure(weekly: Weekly, args: argparse.Namespace) -> None:
             figures = {"seconds": round(add + fit["seconds"], 2), "add": [add, phases], "fit": fit}
         else:
             figures = weekly.refresh(*start)
+        figures["report"] = round(watched([*COMMAND, "report", args.folder / "next"], 60)[0], 2)
         shutil.rmtree(args.folder / "last")
         (args.folder / "next").rename(args.folder / "last")
         shown = weekly.show()

@@ -45,7 +45,7 @@ now greets the nodes while the job runs, 16 at a time, and again every 45 s. A s
 Between polls the client waits at the leader, which answers as soon as the record changes. That costs one more read of the lease for each poll.
 
 Labels are the only part of the files that cannot change during training. Fetching them early would take 2.8 of 10.2 bytes, or 3.4 of 34.3, off the end. But
-their order now depends on the final zeros, and that order gains more. The client would also have to write the Parquet itself, at the price above. Not built.
+their order now depends on the final zeros, and that order gains more. The client would also have to write the Parquet itself, at the price above. [That was later built](labels-before-the-end.md) in another way.
 
 ## The sum
 

@@ -175,9 +175,9 @@ def _cgroup_limits(controller: str, *names: str) -> list[list[int]]:
 def work_folder(preferred: Path | None = None) -> Path:
     """A folder on a local disk: saved versions must not fill memory, and the ledger needs file locks."""
     candidates = [*([preferred] if preferred else []), Path(tempfile.gettempdir()), Path("/var/tmp")]
-    usable = (path for path in candidates if os.access(path, os.W_OK) and _is_local_disk(path))
+    usable = (path for path in candidates if os.access(path, os.W_OK) and is_local_disk(path))
     return next(usable, candidates[0])
 
 
-def _is_local_disk(folder: Path) -> bool:
+def is_local_disk(folder: Path) -> bool:
     return file_system(folder) in DISK_FILE_SYSTEMS

@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine, Mapping
 from typing import Any, TypeAlias, TypeVar
 
 from elastic_cp.protocol.access.departure import leave
-from elastic_cp.protocol.access.shard_renderer import Render, Renderer
+from elastic_cp.protocol.access.shard_renderer import Render, Renderer, RenderLabels
 from elastic_cp.protocol.assignment import messages as reassigning
 from elastic_cp.protocol.assignment import momentum, range_transfer
 from elastic_cp.protocol.changes import messages as changes
@@ -284,6 +284,7 @@ class Node:
             host.disk, self._store, self._retentions, self._following, self._roles, self._let_go
         )
         self._has_freed_blocks = False
+        self._renderer = Renderer(host, self._store)
         self._handlers: dict[type, Handler] = {
             Probe: self._probe,
             GetUsage: functools.partial(tell_usage, host),
@@ -327,9 +328,9 @@ class Node:
             GetParts: self._parts.get,
             CheckClaims: self._reader.check_claims,
             Render: self._render,
+            RenderLabels: self._renderer.render_labels,
             GetTimeline: self._timeline,
         }
-        self._renderer = Renderer(host, self._store)
 
     async def run(self) -> None:
         try:

@@ -166,11 +166,12 @@ def render(
     order: tuple[int, ...],
     regroup: bool = False,
     show: Callable[[Array], None] = lambda columns: None,
+    patterns: Array | None = None,
 ) -> bytes:
     """A Parquet file whose column `c<i>` is component `order[i]` of the rows, times its scale.
 
-    `regroup` puts rows with the same zeros together, which makes a sparse factor's file smaller. `show` is
-    given each row group's scaled columns, in the order of the rows' own.
+    `regroup` puts rows with the same zeros together, which makes a sparse factor's file smaller. Where
+    `patterns` are given, those stand for the rows' own. `show` is given each row group's scaled columns.
     """
     names = [f"c{i}" for i in range(len(order))]
     schema = pa.schema(
@@ -188,6 +189,7 @@ def render(
         compression="zstd",
         use_dictionary=False,
         write_statistics=False,
+        max_rows_per_page=GROUP_ROWS,
         column_encoding=encoding if regroup else None,
     ) as out:
         starts = range(0, len(rows), GROUP_ROWS)
@@ -196,7 +198,11 @@ def render(
         )
         for start, own_rows in zip(starts, groups, strict=False):
             own_labels = labels.slice(start, stop := start + len(own_rows))
-            places = _by_zeros(own_labels, own_rows) if regroup else np.arange(stop - start)
+            places = np.arange(stop - start)
+            if regroup:
+                places = _by_zeros(
+                    own_labels, _patterns(own_rows) if patterns is None else patterns[start:stop]
+                )
             show(columns := _scaled_columns(own_rows, places, scales))
             arrays = [own_labels.take(places).to_arrow().cast(kind)]
             for component in order:
@@ -206,14 +212,23 @@ def render(
     return bytes(sink.getvalue())
 
 
-def _by_zeros(labels: Labels, rows: Array | SparseRows) -> Array:
+def label_chunks(file: bytes) -> list[slice]:
+    """Where each row group's labels lie."""
+    footer = pq.read_metadata(pa.BufferReader(file))
+    chunks = (footer.row_group(number).column(0) for number in range(footer.num_row_groups))
+    return [slice(own.data_page_offset, own.data_page_offset + own.total_compressed_size) for own in chunks]
+
+
+def _patterns(rows: Array | SparseRows) -> Array:
+    return (
+        rows.patterns if isinstance(rows, SparseRows) else np.packbits(rows != 0, axis=1, bitorder="little")
+    )
+
+
+def _by_zeros(labels: Labels, patterns: Array) -> Array:
     """An order in which each column's zeros come in long runs, and integer labels rise within a run."""
-    start = np.argsort(labels.values) if labels.text is None else np.arange(len(rows))
-    if isinstance(rows, SparseRows):
-        patterns = rows.patterns.view(np.uint8)
-    else:
-        patterns = np.packbits(rows != 0, axis=1, bitorder="little")
-    return start[np.lexsort(patterns.take(start, axis=0).T[::-1])]
+    start = np.argsort(labels.values) if labels.text is None else np.arange(len(patterns))
+    return start[np.lexsort(patterns.take(start, axis=0).view(np.uint8).T[::-1])]
 
 
 def _scaled_columns(rows: Array | SparseRows, places: Array, scales: Array) -> Array:

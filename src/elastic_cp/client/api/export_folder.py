@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
@@ -31,6 +32,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.model.prediction.held_out import is_out_of_reach
 from elastic_cp.protocol.access import shard_renderer
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.early_labels import HeldLabels
 from elastic_cp.protocol.access.export_files import Destination, Exported, ExportStalled, export
 from elastic_cp.protocol.access.label_files import whole_inputs
 from elastic_cp.protocol.access.patience import Patience
@@ -48,6 +50,7 @@ async def export_into(
     began: float | None,
     progress: Callable[[int, int], None],
     exporter: Callable[[Control, str, int | None, Destination, float], Awaitable[Exported]] = export,
+    labels: dict[int, HeldLabels] | None = None,
 ) -> None:
     """The result is `<staging>/result`. `places` has the staging folder, and where nodes write instead.
 
@@ -72,8 +75,8 @@ async def export_into(
             (folder / name).mkdir()
         (staging / shard_renderer.UNFINISHED).mkdir()
 
-    async def write(path: str, data: memoryview) -> None:
-        await asyncio.to_thread(write_part, folder / path, data)
+    async def write(path: str, *pieces: memoryview) -> None:
+        await asyncio.to_thread(write_part, folder / path, *pieces)
 
     def summary_of(exported: Exported) -> Summary:
         assert described
@@ -103,7 +106,10 @@ async def export_into(
         await asyncio.to_thread(write_files, folder, described.files)
         await compare(exported, reads_long=False)
 
-    destination = Destination(write, prepare, for_nodes, omit, progress, describe, by_nodes.append, begin)
+    row_order = secrets.token_hex(8) if labels else None
+    destination = Destination(
+        write, prepare, for_nodes, omit, progress, describe, by_nodes.append, begin, labels or {}
+    )
     try:
         exported = await exporter(control, job, version, destination, stall_timeout_s)
     except ExportStalled as error:
@@ -126,7 +132,7 @@ async def export_into(
         total_s = time.monotonic() - began
     seconds |= {"wait": max(0.0, total_s - worked_s), "total": total_s}
     (staging / WANTED).write_bytes(msgspec.json.encode(by_nodes))
-    msgspec.structs.replace(summary, seconds=seconds).write(folder)
+    msgspec.structs.replace(summary, seconds=seconds, row_order=row_order).write(folder)
 
 
 def _compared(
@@ -143,10 +149,11 @@ def _compared(
     return found | {"similarities": similarities(result)}
 
 
-def write_part(path: Path, data: memoryview) -> None:
+def write_part(path: Path, *pieces: memoryview) -> None:
     """In place, since a failed export is thrown away whole. A file that is there is a node's, and whole."""
     with contextlib.suppress(FileExistsError), path.open("xb") as file:
-        shard_renderer.write_out(file, data)
+        file.writelines(pieces[:-1])
+        shard_renderer.write_out(file, pieces[-1])
 
 
 def _why_no_predictive_fit(exported: Exported) -> str | None:

@@ -3,10 +3,11 @@
 import contextlib
 from collections.abc import Callable, Collection
 from functools import partial
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from elastic_cp import objects
+from elastic_cp import objects, resources
 from elastic_cp.client.api.bridge import Bridge, Errands
 from elastic_cp.client.api.description import Describer
 from elastic_cp.client.api.export_folder import export_into
@@ -21,6 +22,7 @@ from elastic_cp.errors import ElasticError
 from elastic_cp.protocol.access import export_files
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.early_export import Abandoned, EarlyExport, Previewed, watch_for_a_preview
+from elastic_cp.protocol.access.early_labels import EarlyLabels, HeldLabels
 from elastic_cp.protocol.access.greetings import Greeter
 from elastic_cp.protocol.core.records import JobRecord
 
@@ -41,20 +43,26 @@ class Exporter:
         self._control, self._bridge, self._job, self._place = control, bridge, job, place
         self._stall_timeout, self._began, self._on_status = stall_timeout, began, on_status
         self._describer = Describer(control, several(omit), stall_timeout)
+        self._labels: dict[int, HeldLabels] = {}
 
     def finish(self, wait: Callable[[Heed, Watch | None], Status]) -> Result:
         """`wait` returns once the job has succeeded."""
         with objects.patience(self._stall_timeout):
             check_destination(*self._place)
         describer, greeter = self._describer, Greeter(self._control)
+        is_mine = not objects.is_url(out := self._place[0]) and resources.is_local_disk(Path(out))
+        room = resources.memory_bytes() // 8 * is_mine  # Elsewhere the nodes may well write their files.
+        labels = EarlyLabels(self._control, describer.omit, room)
+        self._labels = labels.held
 
         def prepare(record: JobRecord) -> None:
             describer.heed(record)
             greeter.heed(record)
+            labels.heed(record)
 
         with self._bridge.meanwhile(describer.until_cancelled()):
             try:
-                with self._bridge.meanwhile(greeter.run()):
+                with self._bridge.meanwhile(greeter.run()), self._bridge.meanwhile(labels.run()):
                     ended = wait(prepare, partial(watch_for_a_preview, self._control))
             except Previewed as news:
                 early = news.export
@@ -91,6 +99,7 @@ class Exporter:
                 self._began,
                 lambda done, total: errands.put(partial(show, done / total)),
                 early.export if early else export_files.export,
+                self._labels,
             )
             self._bridge.run(exporting, errands)
             summary = Summary.read(staging / DRAFT)

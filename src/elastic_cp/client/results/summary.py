@@ -238,6 +238,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     erased_indices: dict[str, tuple[int, int]] = {}
     erasure: str | None = None
     """Random, so that a result differs from what it was before its latest `erase`."""
+    row_order: str | None = None
+    """Random where another export of this version may have its rows in another order."""
     shape: list[int]
     value: str | None
     total: float | None = None
@@ -544,7 +546,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
 
     def check_unchanged(self, folder: Path) -> None:
         found = Summary.read(folder)
-        marks = "identity", "omitted_modes", "omitted_components", "erased_labels", "erasure"
+        marks = "identity", "omitted_modes", "omitted_components", "erased_labels", "erasure", "row_order"
         if any(getattr(found, name) != getattr(self, name) for name in marks):
             raise Replaced.at(folder)
 

@@ -15,6 +15,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access.component_order import kept_order
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.early_labels import HeldLabels
 from elastic_cp.protocol.access.file_download import INVENTORY_TIMEOUT_S
 from elastic_cp.protocol.access.file_download import ExportStalled as ExportStalled
 from elastic_cp.protocol.access.label_files import with_lists, with_quotes
@@ -55,8 +56,8 @@ class Exported:
 
 @dataclasses.dataclass(frozen=True)
 class Destination:
-    write: Callable[[str, memoryview], Awaitable[None]]
-    """Takes a file that a node sent, by its path within the result."""
+    write: Callable[..., Awaitable[None]]
+    """Takes the path within the result of a file that a node sent, and then each of its pieces."""
     prepare: Callable[[list[str]], None] = lambda folders: None
     """Is told the result's folders before any file is made."""
     staging: str | None = None
@@ -73,6 +74,8 @@ class Destination:
 
     An export that began before the job's end shows it again then.
     """
+    labels: dict[int, HeldLabels] = dataclasses.field(default_factory=dict)
+    """By shard, those that have come already. They are let go as their files are written."""
 
 
 async def export(
@@ -229,7 +232,8 @@ class _Rendering:
                 holders.remove(holder)
                 own_turn = alone[holder] if parts.is_cut_for_memory(shard) else contextlib.nullcontext()
                 async with own_turn, turns[parts.is_long(shard)]:
-                    if (files := await parts.fetch(shard, holder, inventory, roll_call)) is not None:
+                    labels = self._destination.labels.get(shard)
+                    if (files := await parts.fetch(shard, holder, inventory, roll_call, labels)) is not None:
                         async with writing:
                             await self._write(shard, files)
 
@@ -242,8 +246,9 @@ class _Rendering:
             if data is None:
                 self._destination.written(path)
             else:
-                await self._destination.write(path, data.data)
+                await self._destination.write(path, *(piece.data for piece in data))
         self._left.discard(shard)
+        self._destination.labels.pop(shard, None)
         self._patience.moved()
         self._written.notify()
         self._destination.progress(self._total - len(self._left), self._total)

@@ -8,8 +8,9 @@ from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.early_labels import HeldLabels
 from elastic_cp.protocol.access.file_download import lately_alive
-from elastic_cp.protocol.access.shard_renderer import Column, Render
+from elastic_cp.protocol.access.shard_renderer import Column, Render, filled
 from elastic_cp.protocol.core.ports import Member, Refused, Unreachable
 from elastic_cp.protocol.core.records import Layout, Norms
 from elastic_cp.protocol.core.stored import Folder
@@ -19,8 +20,8 @@ from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.tensor.days.calendar import MOST_DATES
 from elastic_cp.tensor.factor_files import mode_folder
 
-Files = dict[str, Array | None]
-"""By their paths within the result. None for one that the holder wrote itself."""
+Files = dict[str, list[Array] | None]
+"""In pieces, by their paths within the result. None for one that the holder wrote itself."""
 
 
 class Parts:
@@ -76,7 +77,9 @@ class Parts:
             is_usable=lambda node: node.machine not in roster.slow,
         )
 
-    async def fetch(self, shard: int, holder: Member, inventory: Inventory, calls: RollCall) -> Files | None:
+    async def fetch(
+        self, shard: int, holder: Member, inventory: Inventory, calls: RollCall, labels: HeldLabels | None
+    ) -> Files | None:
         """None if another holder must be tried."""
         layout, weights = self._layout, self.weights[np.argsort(self.order)]
         has_members = loss_named(layout.problem.settings.loss).nonnegative
@@ -96,9 +99,9 @@ class Parts:
         # To compare weeks, the client reads the short modes, and any that may tell the days.
         is_read = not self.is_long(shard) or layout.problem.shape[layout.grid.slice_mode] <= MOST_DATES
         staging = None if layout.has_earlier_weeks and is_read else self._staging
-        call = self._control.network.call(
-            holder.address, Render(rows, dictionary, modes, self.order, staging)
-        )
+        earlier, chunks = labels or (None, {})
+        request = Render(rows, dictionary, modes, self.order, staging, earlier, tuple(chunks))
+        call = self._control.network.call(holder.address, request)
         try:
             rendered = await first(call, calls.until_lost(holder.incarnation))
         except Unreachable:
@@ -110,8 +113,9 @@ class Parts:
         if rendered is None:
             return None
         self._tallies[shard] = rendered.tallies
-        found = {column.path: rendered.files.get(column.path) for column in modes.values()}
-        return {path: data for path, data in found.items() if data is None or len(data)}
+        files = {path: filled(rest, rendered.gaps, chunks) for path, rest in rendered.files.items()}
+        found = {column.path: files.get(column.path) for column in modes.values()}
+        return {path: data for path, data in found.items() if data is None or len(data[0])}
 
 
 def _normalise(

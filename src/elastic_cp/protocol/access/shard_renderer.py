@@ -1,10 +1,12 @@
 """A node's part in an export: turning one saved shard into Parquet files."""
 
+import asyncio
 import contextlib
+import itertools
 import os
 import secrets
 import sys
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
@@ -16,11 +18,13 @@ from elastic_cp import objects
 from elastic_cp.errors import InputError, Stalled
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.access import drafts
-from elastic_cp.protocol.core.ports import Host, Request
-from elastic_cp.protocol.core.stored_format import as_array
+from elastic_cp.protocol.core.ports import Host, Refused, Request
+from elastic_cp.protocol.core.stored_format import as_array, checksum, unpack
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.watchdog import SLOWEST_BYTES_PER_S, Overdue, Watchdog
-from elastic_cp.protocol.storage.messages import Located
+from elastic_cp.protocol.storage.messages import Get, Located
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.protocol.train.earlier_version import READ_TIMEOUT_S
 from elastic_cp.protocol.train.owner import StoredShard
 from elastic_cp.tensor import factor_files, members
 from elastic_cp.tensor.input.access import check_allowed
@@ -47,11 +51,28 @@ class Column(msgspec.Struct, frozen=True):
     """In the same order, if the components' members are to be counted."""
 
 
+class EarlierFiles(msgspec.Struct, frozen=True):
+    """A private shard of the warm start's job. On a node that has them, its zeros give the order of rows."""
+
+    rows: Get
+    dictionary: Get
+
+
+class RenderLabels(Request[list[np.ndarray]], frozen=True):
+    """Asks for the labels' column chunks that a private shard's file will have. See early_labels.py."""
+
+    dictionary: Located
+    label_type: str
+    earlier: EarlierFiles
+
+
 class Rendered(msgspec.Struct, frozen=True):
     files: dict[str, np.ndarray]
     """By path, but for those that the node wrote under `staging`. Empty for a mode without rows."""
     tallies: list[np.ndarray]
     """Of the members in each row group, as `members.tallied` gives them."""
+    gaps: list[tuple[int, int]] = []
+    """Of a private shard's file: the place and the checksum of each chunk that is left out."""
 
 
 class Render(Request[Rendered], frozen=True):
@@ -62,6 +83,9 @@ class Render(Request[Rendered], frozen=True):
     modes: dict[int, Column]
     order: tuple[int, ...]
     staging: str | None
+    earlier: EarlierFiles | None = None
+    held: tuple[int, ...] = ()
+    """The checksums of the chunks that the client has."""
 
 
 class Renderer:
@@ -73,7 +97,8 @@ class Renderer:
     async def render(self, request: Render) -> Rendered:
         shard = await self._store.load(request.rows, StoredShard, insist=False)
         dictionary = await self._store.load(request.dictionary, Dictionary, insist=False)
-        unwritten, tallies = {}, list[Array]()
+        patterns = await self._earlier_patterns(request.earlier, dictionary) if request.earlier else None
+        unwritten, tallies, gaps = {}, list[Array](), list[tuple[int, int]]()
 
         def tally(weights: Array | None, columns: Array) -> None:
             if weights is not None:
@@ -94,11 +119,44 @@ class Renderer:
                     request.order,
                     column.regroup,
                     partial(tally, column.weights),
+                    patterns,
                 )
             )
             if not await self._write_shared(request.staging, column.path, data):
-                unwritten[column.path] = as_array(data)
-        return Rendered(unwritten, tallies)
+                unwritten[column.path], gaps = _without(data, request.held)
+        return Rendered(unwritten, tallies, gaps)
+
+    async def render_labels(self, request: RenderLabels) -> list[Array]:
+        dictionary = await self._store.load(request.dictionary, Dictionary, insist=False)
+        (labels,) = dictionary.labels.values()
+        if (patterns := await self._earlier_patterns(request.earlier, dictionary)) is None:
+            return []
+        no_columns = np.empty((len(labels), 0), np.float32), np.empty(0), ()
+        data = await self._host.threads.compute(
+            partial(factor_files.render, labels, request.label_type, *no_columns, True, patterns=patterns)
+        )
+        return [as_array(data)[chunk] for chunk in factor_files.label_chunks(data)]
+
+    async def _earlier_patterns(self, earlier: EarlierFiles, own: Dictionary) -> Array | None:
+        """A row for each label. A new label has no bit set."""
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_S):
+                rows, labels = await both(self._store.get(earlier.rows), self._store.get(earlier.dictionary))
+        except (Refused, TimeoutError):
+            return None
+
+        def matched() -> Array | None:
+            for mode, sparse in unpack(rows, StoredShard).sparse.items():
+                if mode in own.labels:
+                    known, wanted = (
+                        unpack(labels, Dictionary).labels[mode].hashes(),
+                        own.labels[mode].hashes(),
+                    )
+                    places = known.searchsorted(wanted).clip(max=len(known) - 1)
+                    return np.asarray(sparse.patterns[places] * (known[places] == wanted)[:, None])
+            return None
+
+        return await self._host.threads.compute(matched)
 
     async def _write_shared(self, staging: str | None, path: str, data: bytes) -> bool:
         """A staging folder has a random name, so one that exists here is the client's own."""
@@ -121,6 +179,24 @@ class Renderer:
         except (InputError, OSError, Overdue, Stalled):
             return False
         return True
+
+
+def _without(file: bytes, held: Collection[int]) -> tuple[Array, list[tuple[int, int]]]:
+    """The rest of a file, and its gaps."""
+    data, pieces, gaps, end = as_array(file), [], [], 0
+    for chunk in factor_files.label_chunks(file) if held else ():
+        if (own := checksum(data[chunk])) in held:
+            pieces.append(data[end : chunk.start])
+            gaps.append((sum(map(len, pieces)), own))
+            end = chunk.stop
+    return np.concatenate([*pieces, data[end:]]) if gaps else data, gaps
+
+
+def filled(rest: Array, gaps: Sequence[tuple[int, int]], chunks: Mapping[int, Array]) -> list[Array]:
+    """The whole file again, in pieces."""
+    first, *pieces = np.split(rest, [place for place, _ in gaps])
+    pairs = ((chunks[own], piece) for (_, own), piece in zip(gaps, pieces, strict=True))
+    return [first, *itertools.chain(*pairs)]
 
 
 def write_staged(
@@ -152,6 +228,6 @@ def write_out(file: BinaryIO, data: bytes | memoryview, step: int = sys.maxsize)
         file.write(view[start : start + step])
         file.flush()
         os.fsync(file.fileno())
-    if len(data) >= UNCACHED_BYTES and sys.platform == "linux":
+    if file.tell() >= UNCACHED_BYTES and sys.platform == "linux":
         with contextlib.suppress(OSError):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -10,7 +10,8 @@ import numpy as np
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.peers import ask
-from elastic_cp.protocol.core.records import Layout
+from elastic_cp.protocol.core.records import JobRecord, Layout, Spec
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.core.timeline import span
@@ -26,14 +27,18 @@ READ_TIMEOUT_S = 2.0
 """For a disk that hangs."""
 
 
-async def earlier_shards(view: View, layout: Layout) -> dict[int, EarlierShard]:
-    """By private shard, if the earlier job is still there and was cut in the same way."""
-    earlier, problem = view.spec.earlier, layout.problem
+async def earlier_job(registry: Registry, spec: Spec, layout: Layout) -> JobRecord | None:
+    """If it is still there and was cut in the same way."""
+    earlier, problem = spec.earlier, layout.problem
     is_worth = problem.has_private_slices and problem.shape[problem.slice_mode] >= LEAST_SLICES
-    if not (earlier and earlier.job and is_worth):
-        return {}
-    record = await view.cluster.registry.job(earlier.job)
-    if not (record and record.layout and record.latest) or _cut(record.layout) != _cut(layout):
+    record = await registry.job(earlier.job) if earlier and earlier.job and is_worth else None
+    return record if record and record.layout and _cut(record.layout) == _cut(layout) else None
+
+
+async def earlier_shards(view: View, layout: Layout) -> dict[int, EarlierShard]:
+    """By private shard."""
+    earlier, record = view.spec.earlier, await earlier_job(view.cluster.registry, view.spec, layout)
+    if not (earlier and record and record.layout and record.latest):
         return {}
     # The weights tell that this version is the result, and in which order it was exported.
     weights = np.prod([norms.sums for norms in record.latest.norms], axis=0)
@@ -42,13 +47,13 @@ async def earlier_shards(view: View, layout: Layout) -> dict[int, EarlierShard]:
         return {}
     rows, labels, places = record.latest.shards, record.layout.dictionaries, tuple(np.argsort(order).tolist())
     return {
-        shard: EarlierShard(_get(rows, shard), _get(labels, shard), places)
+        shard: EarlierShard(get_of(rows, shard), get_of(labels, shard), places)
         for shard in range(layout.sharding.count)
         if layout.sharding.is_private(shard)
     }
 
 
-def _get(folder: Folder, shard: int) -> Get:
+def get_of(folder: Folder, shard: int) -> Get:
     return Get(folder.name(shard), folder.files[shard].checksum)
 
 
