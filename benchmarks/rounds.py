@@ -53,6 +53,7 @@ KEY = ("card", "transaction")
 RIDERS_A_MACHINE, FILES_A_MACHINE = 800, 0.69
 """Of a week. On 499 machines there were 80,000 riders and as many files."""
 MESSAGE_S, BYTE_S, LATENCY_S, LEDGER_S = 150e-6, 4e-9, 0.5e-3, 5e-3
+UNCOLLECTED = 1_000_000
 SHOWN_S, AHEAD_S = 0.004, 0.0004
 CHORES = {"Heartbeat", "Rouse", "Greet", "GetSpeed", "GetShareDone", "Sweep", "SweepNews", "Probe"}
 
@@ -82,6 +83,8 @@ class OneCoreEach(loop.Scheduler):
 
     def _work(self, process):
         due = self._due[process]
+        if gc.get_count()[0] > UNCOLLECTED:  # Between calls, so that no node pays for all nodes' garbage.
+            gc.collect(0)
         asyncio._set_running_loop(process)
         with self.profiled.get(process) or contextlib.nullcontext():
             while due and (self.free_at[process] < self.now + AHEAD_S or not process.alive):

@@ -28,7 +28,8 @@ def openings(plant):
         @plant(module, "open_block")
         async def counted(work, *arguments, name=name):
             counts[name] += 1
-            counts["with cancelled rows"] += any(arguments[4:])
+            whole = (own for portions in arguments[4:] for own in portions)
+            counts["with cancelled rows"] += any(len(own.file.cancelled) for own in whole)
             return await work(*arguments)
 
     return counts

@@ -1,8 +1,9 @@
 """In a refresh, a node opens its block of the window as soon as it has written its own range.
 
 While the week is read, the coordinator guesses what the fit will ask, and names the old files of each range.
-The node adds the files that it writes, and the rows that it cancels. So the opening runs beside the slower
-nodes' writing and the leader's work on the new version. See journal/a-head-start-for-the-window.md. Rules:
+The node reads those. It later adds the files that it writes, and the rows that it cancels. So the opening
+runs beside the slower nodes' writing, and the leader's work on the new version. See
+journal/a-head-start-for-the-window.md. Rules:
 - The guess decides nothing. `OpenWindow` takes the block only if it asks the same of the same files.
 - A range's rows are cancelled only by its own node, so the lists of other ranges need not be known.
 - A guess that is wrong, or an opening that fails, costs only processor time.
@@ -18,13 +19,12 @@ from typing import NamedTuple
 from msgspec.structs import astuple, replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.change_epoch import Changing
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.core.ports import Epoch, Refused, Request
 from elastic_cp.protocol.core.records import Spec
-from elastic_cp.protocol.core.tasks import abandon
+from elastic_cp.protocol.core.tasks import abandon, beside, few_at_a_time
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.protocol.epochs.handouts import received
@@ -32,17 +32,18 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import Stall, View
 from elastic_cp.protocol.load import open_steps
 from elastic_cp.protocol.load.messages import Prepare
-from elastic_cp.protocol.load.opener import OpenWindow, files_of, open_block
+from elastic_cp.protocol.load.opener import OpenWindow, files_of, open_block, open_files
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.windows import ranges, versions
-from elastic_cp.protocol.windows.parts import LocatedTiles, Parts
+from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, LocatedTiles, Parts
 from elastic_cp.protocol.windows.shared import SHARE_FOR_BLOCKS
 from elastic_cp.tensor.blocks.tile_opener import Opened
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.stored.columns import range_grid
+from elastic_cp.tensor.stored.file_reader import Portion
 from elastic_cp.tensor.stored.window import Question
 
-ROW_BYTES = 16
+ROW_BYTES = 12
 """While a block is opened."""
 
 
@@ -120,9 +121,7 @@ class HeadStart:
         return reply
 
     async def open_ahead(self, request: OpenAhead) -> None:
-        guess, room = request.guess, SHARE_FOR_BLOCKS * self._session.host.me.memory_bytes
-        if ROW_BYTES * guess.rows <= room * guess.form.grid.blocks:  # The job has yet to reserve any.
-            self._session.scope.spawn(self._begin(guess))
+        self._session.scope.spawn(self._begin(request.guess))
 
     def noting(self, plan: Prepare) -> Prepare:
         """A fit's plan ends the openings of blocks that it places elsewhere."""
@@ -144,28 +143,47 @@ class HeadStart:
     async def _begin(self, guess: OpenWindow) -> None:
         session = self._session
         question, old = await received(session, guess.question, Question), await files_of(session, guess)
-        asked, written = await self._written[guess.block]
-        days = versions.days_read(question.dataset, question.schema, question.options)
-        gone, here = _names(asked.replaced), (session.host.me.address,)
-        files = [own for own in old if own.file.name not in gone] + [
-            LocatedTiles(own, Located(own.file.name, own.file.stored.checksum, here), None)
-            for own in written.files
-            if versions.is_read(own, days)
-        ]
-        cancelled = {
-            name: (await self._rewriting.get_cancelled(m.GetCancelled(session.epoch, name))).rows()
-            for name in _names(files).intersection(written.cancelled)
-        }
-        if not self._is_too_late:
-            guess = replace(guess, files=tuple(files))
-            opening = session.scope.spawn(self._open(guess, question, cancelled))
-            self._begun[guess.block] = _Begun(guess, question, asked.folder, {*cancelled}, opening)
+        with beside(self._read(replace(guess, files=old), question)) as reading:
+            asked, written = await self._written[guess.block]
+            days = versions.days_read(question.dataset, question.schema, question.options)
+            gone, here = _names(asked.replaced), (session.host.me.address,)
+            new = tuple(
+                LocatedTiles(own, Located(own.file.name, own.file.stored.checksum, here), None)
+                for own in written.files
+                if versions.is_read(own, days)
+            )
+            files = (*(own for own in old if own.file.name not in gone), *new)
+            cancelled = {
+                name: (await self._rewriting.get_cancelled(m.GetCancelled(session.epoch, name))).rows()
+                for name in _names(files).intersection(written.cancelled)
+            }
+            guess = replace(guess, files=files)
 
-    async def _open(
-        self, guess: OpenWindow, question: Question, cancelled: dict[str, Array]
-    ) -> tuple[Opened, Unsent]:
-        with span("open ahead", block=guess.block):
-            return await open_block(self._session, self._parts, guess, question, cancelled)
+            async def open_all() -> tuple[Opened, Unsent]:
+                with span("open ahead", block=guess.block):
+                    read = await self._read(replace(guess, files=new), question) | await reading
+                    read |= {name: read[name].cancelling(rows) for name, rows in cancelled.items()}
+                    whole = [read[own.file.name] for own in files]
+                    return await open_block(session, self._parts, guess, question, whole)
+
+            if not self._is_too_late:
+                opening = session.scope.spawn(open_all())
+                self._begun[guess.block] = _Begun(guess, question, asked.folder, {*cancelled}, opening)
+                await asyncio.wait([opening])
+
+    async def _read(self, guess: OpenWindow, question: Question) -> dict[str, Portion]:
+        """The block's part of each file, by name."""
+        files, columns = await open_files(self._parts, guess, question), question.read_columns
+        rows = sum(own.index.rows_between(*guess.ends) for own in files)
+        if ROW_BYTES * rows > SHARE_FOR_BLOCKS * self._session.host.me.memory_bytes:
+            raise Refused("stale", "the job has yet to reserve its memory")
+        with span("read ahead", block=guess.block):
+            reading = (
+                self._parts.portion(*own, columns, *guess.ends)
+                for own in zip(guess.files, files, strict=True)
+            )
+            portions = await few_at_a_time(reading, FILES_AT_ONCE)
+        return {own.file.name: portion for own, portion in zip(guess.files, portions, strict=True)}
 
 
 def _names(files: Iterable[LocatedTiles]) -> set[str]:

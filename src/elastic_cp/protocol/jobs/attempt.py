@@ -21,6 +21,7 @@ from elastic_cp.protocol.epochs.view import (
 )
 from elastic_cp.protocol.jobs import old_fits
 from elastic_cp.protocol.jobs.fit import Fit, Training
+from elastic_cp.protocol.jobs.warm_beginning import WarmBeginning
 from elastic_cp.protocol.listing.readers import note_blind
 from elastic_cp.protocol.load import load_steps, open_steps
 from elastic_cp.protocol.train import epoch_start, ranks
@@ -140,14 +141,15 @@ class Attempt:
             await durability.secure_again(view, writer.record.latest.shards)
             return await ranks.end_given_up(writer)
         async with self._past_blind_machines():
-            if self.inputs:
-                await load_steps.load(view, self.inputs, self.fix_inputs)
-            layout = writer.record.layout
-            assert layout is not None
-            if writer.uncommitted:
-                writer.uncommitted.loaded.set()
-            self._fit = Fit(view, layout.at_rank(writer.record.rank), earned)
-            await self._fit.run(on_running)
+            with contextlib.closing(WarmBeginning(view)) as warm:
+                if self.inputs:
+                    await load_steps.load(view, self.inputs, self.fix_inputs, warm.begin)
+                layout = writer.record.layout
+                assert layout is not None
+                if writer.uncommitted:
+                    warm.then(writer.uncommitted.loaded.set)
+                self._fit = Fit(view, layout.at_rank(writer.record.rank), earned, warm)
+                await self._fit.run(on_running)
 
     async def _go_back_to_the_best(self) -> None:
         """Ends the epoch, unless that version is the latest already, or is lost."""

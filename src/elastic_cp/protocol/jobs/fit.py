@@ -20,13 +20,13 @@ from elastic_cp.protocol.epochs.view import (
     MOST_FRUITLESS_EPOCHS,
     View,
 )
+from elastic_cp.protocol.jobs.warm_beginning import WarmBeginning
 from elastic_cp.protocol.load import copies, room
 from elastic_cp.protocol.search import generation_steps
 from elastic_cp.protocol.train import epoch_start, inheritance, live_center, predictive_scores
 from elastic_cp.protocol.train.live_center import Start
 from elastic_cp.protocol.train.steps import LateBlocks, Steps
 from elastic_cp.protocol.train.versions import Versions
-from elastic_cp.tensor.layout.grid import is_narrow
 
 log = logging.getLogger(__name__)
 
@@ -38,9 +38,9 @@ class Training(NamedTuple):
 
 
 class Fit:
-    def __init__(self, view: View, stored: Layout, earned: State | None) -> None:
+    def __init__(self, view: View, stored: Layout, earned: State | None, warm: WarmBeginning) -> None:
         """`earned` is the state to end in, if all that is left is to refit the private rows."""
-        self._view, self._writer, self._earned = view, view.writer, earned
+        self._view, self._writer, self._earned, self._warm = view, view.writer, earned, warm
         self._stored = self._layout = stored
         """The layout in the ledger, and the one that the epoch works on."""
         self._assignment: reassigning.Assignment | None = None
@@ -83,7 +83,7 @@ class Fit:
 
     async def _search_and_train(self, pacing: Pacing) -> None:
         """The owners need what a search finds. Neither they nor a search with room wait for lost blocks."""
-        view, layout, assignment = self._view, self._layout, self._assignment
+        view, layout, assignment, warm = self._view, self._layout, self._assignment, self._warm
         served: Start | None = None
         first_rows = generation_steps.starting_rows(view)
         if self._is_search_due and not self._must_search:
@@ -93,7 +93,7 @@ class Fit:
                 await self._blocks_back.wait()
             self.is_searching = True
             _, served = await both(
-                generation_steps.search(view, layout, self._blocks_back), self._serve_early()
+                generation_steps.search(view, layout, self._blocks_back, warm.checked), warm.served()
             )
             self.is_searching = False
         await self._changed.until(lambda: self._blocks_back.is_set() or self._goes_on)
@@ -109,20 +109,6 @@ class Fit:
         )
         self._writer.enter("train")
         await self._train(start, pacing)
-
-    async def _serve_early(self) -> Start | None:
-        """Beside a warm start's check, which mostly finds nothing to search for."""
-        view, layout, earlier = self._view, self._layout, self._view.spec.earlier
-        problem = layout.problem
-        is_likely = self._has_loaded and earlier and earlier.is_settled and not problem.fixed
-        if not (
-            is_likely
-            and is_narrow(problem.shape, problem.settings.rank)
-            and room.all_fits(view, layout.memory)
-        ):
-            return None
-        start = live_center.from_the_ledger(self._writer.record, layout)
-        return await epoch_start.serve(view, layout, start, is_early=True)
 
     async def _tend_blocks(self, on_running: Callable[[], None]) -> None:
         view, assignment = self._view, self._assignment
@@ -214,6 +200,7 @@ class Fit:
         steps = Steps(view, layout, controller, start, resumable=not earned)
         versions = Versions(view, layout, steps, earned, self._assignment)
         self.training = Training(controller, steps, versions)
+        self._warm.is_training.set()
         steps.should_pause = functools.partial(pacing.is_assignment_due, controller)
         handing_over = asyncio.ensure_future(inheritance.hand_over(view, layout, start, self._blocks_back))
         late = self._late_blocks(start, handing_over)

@@ -26,8 +26,10 @@ from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
 from elastic_cp.tensor.blocks.builder import Built
 from elastic_cp.tensor.blocks.draft import Draft
+from elastic_cp.tensor.blocks.tile_opener import Tally
 from elastic_cp.tensor.labelling.dictionary import Dictionary, common_labels, merge_offers
 from elastic_cp.tensor.layout.grid import Sharding
+from elastic_cp.tensor.scatter.receipts import Unsent
 
 
 class Labeller:
@@ -103,7 +105,7 @@ class Labeller:
         self._refuse_if_ended()
         return {shard: self._dictionaries[shard] for shard in owners}
 
-    async def build(self, request: m.Build) -> list[m.BuiltBlock]:
+    async def build(self, request: m.Build) -> m.BuiltBlocks:
         session, sharding, owners = self._session, request.sharding, request.owners
 
         def offers_of(block: int, draft: Draft) -> list[m.Offered]:
@@ -117,7 +119,7 @@ class Labeller:
                     await session.threads.compute(functools.partial(offers_of, block, draft))
                 )
         if request.only_offers:
-            return []
+            return m.BuiltBlocks([], Tally.total([]), Unsent(), None)
         with span("fetch dictionaries"):
             plan, me = self._shuffler.plan, session.host.me.address
             by_hop = grouped(owners, lambda shard: plan.mesh.next_hop(me, owners[shard], plan.shunned))
@@ -130,10 +132,10 @@ class Labeller:
             m.Unobserved(),
         )
 
-    async def rebuild(self, request: m.Rebuild) -> list[m.BuiltBlock]:
+    async def rebuild(self, request: m.Rebuild) -> None:
         files = request.dictionaries
         loaded = await every(self._session.store.load(file, Dictionary) for file in files.values())
-        built = await self._finish(
+        await self._finish(
             request.blocks,
             request.sharding,
             dict(zip(files, loaded, strict=True)),
@@ -142,7 +144,6 @@ class Labeller:
         )
         for block in request.blocks:
             del self._drafts.by_block[block]
-        return built
 
     async def measure_baseline(self, request: m.MeasureBaseline) -> list[Baseline]:
         await self._session.make_room_for(request.problem)
@@ -179,10 +180,10 @@ class Labeller:
         dictionaries: dict[int, Dictionary],
         expected: Mapping[int, int],
         unobserved: m.Unobserved,
-    ) -> list[m.BuiltBlock]:
+    ) -> m.BuiltBlocks:
         session = self._session
 
-        async def finish_one(index: int, draft: Draft) -> m.BuiltBlock:
+        async def finish_one(index: int, draft: Draft) -> m.BuiltBlocks:
             own = {shard: dictionaries[shard] for shard in sharding.shards_of(index)}
 
             def finish() -> tuple[Built, int]:
@@ -199,20 +200,14 @@ class Labeller:
                     "`restart` fits the input as it is now"
                 )
             session.blocks[index] = HeldBlock(built.block, *_layers(sharding, index, own))
-            return m.BuiltBlock(
-                index,
-                hashed,
-                built.totals,
-                built.tally,
-                built.extent,
-                draft.receipts.unsent,
-                built.has_two_times,
-                built.checksums,
-                draft.receipts.rows,
+            block = m.BuiltBlock(
+                index, hashed, built.totals, built.extent, built.has_two_times, built.checksums
             )
+            rows_read = None if self._shuffler.plan.form.grid.in_hash_order else draft.receipts.rows
+            return m.BuiltBlocks([block], built.tally, draft.receipts.unsent, rows_read)
 
         with span("finish"):
-            return [await finish_one(block, self._drafts.by_block[block]) for block in blocks]
+            return m.BuiltBlocks.total([await finish_one(at, self._drafts.by_block[at]) for at in blocks])
 
 
 def _layers(

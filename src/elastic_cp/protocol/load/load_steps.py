@@ -1,9 +1,6 @@
 """The coordinator's side of loading: from a list of files to a committed layout and blocks in memory."""
 
-import functools
-import itertools
 import math
-import operator
 import sys
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
@@ -16,7 +13,7 @@ from elastic_cp.model.search.samples import are_alike
 from elastic_cp.protocol.core import bounds, placement, stored_format
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
-from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.stored import Folder, Stored
 from elastic_cp.protocol.core.tasks import beside, both, earliest
 from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, View, by_node
@@ -37,7 +34,6 @@ from elastic_cp.protocol.load.block_masks import Loaded, masking
 from elastic_cp.protocol.load.fixed_modes import fixed_modes
 from elastic_cp.protocol.windows.versions import tile_files
 from elastic_cp.tensor.days import incomplete
-from elastic_cp.tensor.days.calendar import joined_hours
 from elastic_cp.tensor.days.counts import DayCounts
 from elastic_cp.tensor.days.period import checked_period
 from elastic_cp.tensor.days.two_columns import with_same_dates
@@ -48,25 +44,61 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.labelling.riders import riders_among
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
-from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.receipts import Unsent
 from elastic_cp.tensor.source import LEAST_RIDERS, Schema, Seen
 
 COUNTS_ASKED, COUNTS_AWAITED = 16, 4
 
 
-async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[None]]) -> None:
+async def load(
+    view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[None]], on_built: Callable[[Layout], None]
+) -> None:
     """Goes on from what earlier epochs left on the nodes. Ends with the layout in the ledger.
 
     `meanwhile` is other work of the coordinator's, which must end before that, and can wait until it is idle.
+    `on_built` gets the layout while the sums are yet to be saved.
     """
-    writer, spec = view.writer, view.spec
+    writer = view.writer
     grid, opening = await _fill_blocks(view, _as_loaded(view, inputs))
-    with beside(_build(view, grid, shuffle_steps.rows_of(inputs), meanwhile)) as building:
+
+    async def build() -> Made:
+        return await make_labels(view, await planning)
+
+    async def save_sums() -> list[Stored]:
+        return (await both(sums.save(view, labels_path(view), (await planning).count), meanwhile()))[0]
+
+    # These begin while blocks are still opened or sorted. So the last leaves only its own part to do.
+    with (
+        beside(_plan_shards(view, grid, shuffle_steps.rows_of(inputs))) as planning,
+        beside(build()) as building,
+        beside(save_sums()) as summing,
+    ):
         await (opening() if opening else row_checks.require_one_state(view, inputs, grid))
         writer.enter("build")
-        sharding, (built, saved, with_sums) = await building
-    dictionaries = Folder(with_sums.path, with_sums.files[: sharding.count])
+        layout, notes = await _laid_out(view, inputs, grid, await planning, await building)
+        on_built(layout)
+        folder = with_sums(view, layout.dictionaries, await summing)
+    noting = await writer.quoting([("--unknown: a note on its list", note) for note in notes])
+    senders = (*view.owners, *view.blocks) if writer.deferral.lasts else ()  # Or third copies cost a write.
+    folder = await durability.secured(view, folder, senders)  # Last, since it judges for the commit.
+    layout, problem = replace(layout, dictionaries=folder), layout.problem
+
+    def commit(record: JobRecord) -> JobRecord:
+        shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
+        one_host = layout.loaded or fail_together(node.address for node in view.members)
+        record = replace(record, layout=layout, one_host=one_host)
+        text = f"read {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks"
+        return noting(writer.noted(record, text))
+
+    await writer.write_soon(commit)
+
+
+async def _laid_out(
+    view: View, inputs: Inputs, grid: Grid, sharding: Sharding, made: "Made"
+) -> tuple[Layout, Sequence[str]]:
+    """Checks the tensor, or refuses it. With the notes on its unknown cells."""
+    writer, spec, (whole, saved, dictionaries) = view.writer, view.spec, made
+    built, tally, unsent = whole.blocks, whole.tally, whole.unsent
     layer_sizes = _layer_sizes(sharding, saved)
     problem = Problem(
         settings=spec.settings,
@@ -79,11 +111,7 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         fixed=fixed_modes(spec.settings, inputs.schema),
         threads=grid.threads,
     )
-    unsent, tallies = built[0].unsent, [block.tally for block in built]
-    if grid.in_hash_order:  # Each has seen only its own rows.
-        unsent = sum((block.unsent for block in built), Unsent())
-    checksums = await checks.checked(view, inputs, built, unsent)
-    counts = functools.reduce(operator.or_, (DayCounts(tally.incomplete) for tally in tallies))
+    checksums, counts = await checks.checked(view, inputs, whole), DayCounts(tally.incomplete)
     unsent += Unsent(seen=Seen(counts=inputs.dataset.counts if inputs.dataset else counts))
     require_one_period(inputs.schema, unsent.seen, spec.options)
     spec.options.require_matches(unsent.seen, has_entries=problem.totals.nnz > 0)
@@ -92,17 +120,15 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
     if not writer.record.warm_start:
         spec.options.require_lists_used(unsent.seen)
     schema = with_same_dates(inputs.schema, unsent.seen) if spec.options.dated_by else inputs.schema
-    days = joined_hours(day for tally in tallies for day in tally.hours)
-    days = days if schema.dated_mode else unsent.seen.day_hours or days
+    days = tally.hours if schema.dated_mode else unsent.seen.day_hours or tally.hours
     tensor = Loaded(schema, problem, sharding, dictionaries, layer_sizes, list(dict(days)))
     masked = await masking(view, tensor, unsent.seen)
     parts = [schema.modes[mode].time_part for mode in modes_of_time(schema)]
     period = checked_period(days, spec.options, masked.named_days, unsent.seen, parts)
     if period.day_shares:  # Only the first folding tells which of the absent dates were declared.
         masked = await masking(view, tensor._replace(day_shares=period.day_shares), unsent.seen)
-    equals = Equals.total([tally.equals for tally in tallies])
     if not inputs.dataset:  # Its rows were judged when they were added.
-        await row_checks.refuse_repeats(view, inputs, equals, unsent)
+        await row_checks.refuse_repeats(view, inputs, tally.equals, unsent)
     seen = inputs.dataset.seen if inputs.dataset else unsent.seen
     await refuse_two_spellings(view, inputs.schema, seen, dictionaries)
     problem = await admitted(view, problem, inputs.schema, dictionaries, masked.dark_cells)
@@ -110,11 +136,7 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
     memory = tuple(needs.block_memory(block.extent.under(problem), grid, spec.settings) for block in built)
     room.check_room(view, memory, problem.shape, problem.totals.nnz)
     measure = m.MeasureBaseline(view.epoch, problem, masked.unobserved)
-    senders = (*view.owners, *view.blocks) if writer.deferral.lasts else ()  # Or third copies cost a write.
-    measured = await view.each(view.blocks, lambda _: measure)
-    noting = await writer.quoting([("--unknown: a note on its list", note) for note in masked.notes])
-    dictionaries = await durability.secured(view, with_sums, senders)  # Last, since it judges for the commit.
-    terms = list(itertools.chain(*measured.values()))
+    terms = await view.total([(node, measure) for node in dict.fromkeys(view.blocks)])
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     counted = len(unsent.seen.riders)
     if not inputs.dataset and (riders := riders_among(schema, problem.shape.index(max(problem.shape)))):
@@ -126,15 +148,15 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         sharding=sharding,
         problem=replace(problem, deviance=baseline.null - baseline.saturated),
         baseline=baseline,
-        repeats=sum(tally.repeats for tally in tallies),
-        dropped=unsent.dropped + sum(tally.void for tally in tallies),
+        repeats=tally.repeats,
+        dropped=unsent.dropped + tally.void,
         incomplete=incomplete.dropped_rows(
             unsent.seen, has_period=bool(spec.options.since or spec.options.until)
         ),
         incomplete_days=incomplete.of(unsent.seen),
         in_filters=filtered_users.of_many(unsent.seen.users | seen.users),
-        superseded=unsent.superseded + sum(tally.superseded for tally in tallies),
-        equal_rows=0 if inputs.dataset else equals.rows,
+        superseded=unsent.superseded + tally.superseded,
+        equal_rows=0 if inputs.dataset else tally.equals.rows,
         **period._asdict(),
         has_personal_times=not any(block.has_two_times for block in built),
         common_labels=users.of_all_shards(saved[shard].common for shard in sorted(saved)),
@@ -146,54 +168,42 @@ async def load(view: View, inputs: Inputs, meanwhile: Callable[[], Awaitable[Non
         loaded=placement.share_a_host(view.members),
         memory=memory,
         checksums=checksums,
-        cancelled=min(sum(tally.cancelled for tally in tallies), sys.float_info.max),
+        cancelled=min(tally.cancelled, sys.float_info.max),
         dataset=inputs.dataset and replace(inputs.dataset, counts=DayCounts(), rows_by_day={}),
     )
 
-    def commit(record: JobRecord) -> JobRecord:
-        shape, counts = (" x ".join(f"{n:,}" for n in numbers) for numbers in (problem.shape, grid.counts))
-        one_host = layout.loaded or fail_together(node.address for node in view.members)
-        record = replace(record, layout=layout, one_host=one_host)
-        text = f"read {problem.totals.nnz:,} nonzeros of {shape} into {counts} blocks"
-        return noting(writer.noted(record, text))
-
-    await writer.write_soon(commit)
+    return layout, masked.notes
 
 
 class Made(NamedTuple):
-    built: list[m.BuiltBlock]
+    built: m.BuiltBlocks
     saved: dict[int, m.SavedDictionary]
-    folder: Folder
-    """The dictionaries, and then the sums."""
+    dictionaries: Folder
 
 
 async def make_labels(view: View, sharding: Sharding, earlier: Folder | None = None) -> Made:
     """Of the placed blocks and shards. With the `earlier` dictionaries, the blocks stay drafts."""
-    epoch, blocks, shards = view.epoch, by_node(view.blocks), by_node(view.owners)
-    path = stored_format.folder_path(epoch, stored_format.LAST_STEP, "dictionaries")
+    epoch, path = view.epoch, labels_path(view)
 
-    def build(node: Member) -> m.Build:
-        return m.Build(epoch, sharding, view.owners_of(blocks[node]), only_offers=earlier is not None)
+    def save(shards: list[int]) -> m.SaveDictionaries:
+        expected = {shard: earlier.files[shard].checksum for shard in shards} if earlier else None
+        return m.SaveDictionaries(epoch, sharding, tuple(shards), path, expected)
 
-    def save(node: Member) -> m.SaveDictionaries:
-        expected = {shard: earlier.files[shard].checksum for shard in shards[node]} if earlier else None
-        return m.SaveDictionaries(epoch, sharding, tuple(shards[node]), path, expected)
-
-    (built, replies), summed = await both(
-        both(view.each(blocks, build), view.each(shards, save)), sums.save(view, path, sharding.count)
-    )
-    saved = {shard: each for reply in replies.values() for shard, each in reply.items()}
-    files = {shard: each.stored for shard, each in saved.items()}, dict(enumerate(summed, sharding.count))
-    in_order = sorted(itertools.chain(*built.values()), key=lambda each: each.block)
-    return Made(in_order, saved, view.folder(path, files))
+    builds = [
+        (node, m.Build(epoch, sharding, view.owners_of(own), only_offers=earlier is not None))
+        for node, own in by_node(view.blocks).items()
+    ]
+    saves = [(node, save(own)) for node, own in by_node(view.owners).items()]
+    built, saved = await both(view.total(builds), view.total(saves))
+    return Made(built, saved, view.folder(path, [{shard: own.stored for shard, own in saved.items()}]))
 
 
-async def _build(
-    view: View, grid: Grid, rows: int, meanwhile: Callable[[], Awaitable[None]]
-) -> tuple[Sharding, Made]:
-    """It begins while blocks are still opened or sorted. So the last leaves only its own part to do."""
-    sharding = await _plan_shards(view, grid, rows)
-    return sharding, (await both(make_labels(view, sharding), meanwhile()))[0]
+def with_sums(view: View, dictionaries: Folder, summed: Sequence[Stored]) -> Folder:
+    return view.folder(dictionaries.path, [dict(enumerate([*dictionaries.files, *summed]))])
+
+
+def labels_path(view: View) -> str:
+    return stored_format.folder_path(view.epoch, stored_format.LAST_STEP, "dictionaries")
 
 
 async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[int]) -> None:

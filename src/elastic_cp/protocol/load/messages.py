@@ -1,6 +1,7 @@
 """The requests that turn input files into blocks."""
 
 import functools
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -201,22 +202,38 @@ class SaveDictionaries(Request[dict[int, SavedDictionary]], frozen=True):
     expected: dict[int, int] | None = None
     """The dictionaries' checksums, if they were saved before."""
 
+    def add(self, replies: Sequence[dict[int, SavedDictionary]]) -> dict[int, SavedDictionary]:
+        return {shard: own for reply in replies for shard, own in reply.items()}
+
 
 class BuiltBlock(msgspec.Struct, frozen=True):
     block: int
     content_hash: int
     totals: Totals
-    tally: Tally
     extent: Extent
+    has_two_times: bool
+    checksums: dict[str, float]
+
+
+class BuiltBlocks(msgspec.Struct, frozen=True):
+    """Some blocks, with the sum of what they have counted."""
+
+    blocks: list[BuiltBlock]
+    """In order."""
+    tally: Tally
     unsent: Unsent
-    """Of the whole input."""
-    has_two_times: bool = True
-    checksums: dict[str, float] = {}
-    rows_read: int = 0
-    """Of the whole input, if that is files."""
+    rows_read: int | None
+    """Of the whole input, as `unsent` then is. None for ranges of a dataset, which know only their own."""
+
+    @staticmethod
+    def total(parts: Sequence["BuiltBlocks"]) -> "BuiltBlocks":
+        first, *others = parts = sorted(parts, key=lambda own: [each.block for each in own.blocks[:1]])
+        blocks = sorted((each for own in parts for each in own.blocks), key=lambda each: each.block)
+        unsent = sum((own.unsent for own in others if own.rows_read is None), first.unsent)
+        return BuiltBlocks(blocks, Tally.total([own.tally for own in parts]), unsent, first.rows_read)
 
 
-class Build(Request[list[BuiltBlock]], frozen=True):
+class Build(Request[BuiltBlocks], frozen=True):
     """Has a node offer its blocks' labels once they are whole, and number them by the dictionaries."""
 
     epoch: Epoch
@@ -224,6 +241,9 @@ class Build(Request[list[BuiltBlock]], frozen=True):
     owners: dict[int, str]
     only_offers: bool = False
     """The blocks then stay drafts."""
+
+    def add(self, replies: Sequence[BuiltBlocks]) -> BuiltBlocks:
+        return BuiltBlocks.total(replies)
 
 
 class Unobserved(msgspec.Struct, frozen=True, eq=False):
@@ -246,7 +266,7 @@ class Unobserved(msgspec.Struct, frozen=True, eq=False):
         return replace(block, mask=mask)
 
 
-class Rebuild(Request[list[BuiltBlock]], frozen=True):
+class Rebuild(Request[None], frozen=True):
     """The same for lost blocks, whose dictionaries are stored."""
 
     epoch: Epoch
@@ -271,6 +291,9 @@ class MeasureBaseline(Request[list[Baseline]], frozen=True):
     problem: Problem
     unobserved: Unobserved = Unobserved()
     """The blocks keep it."""
+
+    def add(self, replies: Sequence[list[Baseline]]) -> list[Baseline]:
+        return [own for reply in replies for own in reply]
 
 
 class FetchBlocks(Request[None], frozen=True):

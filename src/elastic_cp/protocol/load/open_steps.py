@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from msgspec.structs import replace
 
 from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core.mesh import for_shuffles
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Spec
 from elastic_cp.protocol.core.tasks import both, every
@@ -63,7 +64,8 @@ async def prepared(
         if not (node in drafted[block] and drafted[block][node].are_complete())
     ]
     due = by_node(view.blocks, lacking)
-    places = stored_format.pack(({block: node.address for block, node in placed.items()}, view.mesh, []))
+    mesh = for_shuffles(view.cluster.members.known(), view.unburdened)
+    places = stored_format.pack(({block: node.address for block, node in placed.items()}, mesh, []))
     how = view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0
     prepare = Prepare(*how, squeeze=False, opens_ranges=True, shunned=stragglers.slowest(view))
     view.begin_loading()

@@ -1,13 +1,10 @@
 """A node's part in loading from a dataset: opening a block from the tiles of its range."""
 
-import dataclasses
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
-import numpy as np
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.tasks import both, few_at_a_time
 from elastic_cp.protocol.epochs.handouts import Handout, received
@@ -21,7 +18,7 @@ from elastic_cp.tensor.blocks.tile_opener import Opened
 from elastic_cp.tensor.layout.needs import portion_rows
 from elastic_cp.tensor.scatter.receipts import Stretch, Unsent
 from elastic_cp.tensor.scatter.row_format import RowFormat
-from elastic_cp.tensor.stored.file_reader import Portion, steps
+from elastic_cp.tensor.stored.file_reader import OpenFile, Portion, steps
 from elastic_cp.tensor.stored.rows import bounds
 from elastic_cp.tensor.stored.window import Question, Window
 from elastic_cp.tensor.stored.window_opener import BUCKET_ROWS, WindowOpener
@@ -39,6 +36,10 @@ class OpenWindow(Request[None], frozen=True):
     """That all the job's blocks are expected to keep."""
     shared_files: Handout | None = None
     """In the place of `files`: those of the block and its neighbours."""
+
+    @property
+    def ends(self) -> tuple[int, int]:
+        return bounds(self.block, self.form.grid.blocks)
 
 
 Ahead = Callable[[OpenWindow, Question], Awaitable[tuple[Opened, Unsent] | None]]
@@ -80,24 +81,21 @@ async def open_window(
     draft.accept([Stretch(0, 0, opened.rows, unsent)], None)
 
 
-async def open_block(
-    session: Session,
-    parts: Parts,
-    request: OpenWindow,
-    question: Question,
-    cancelled: Mapping[str, Array] = {},
-) -> tuple[Opened, Unsent]:
-    """`cancelled` has, by file, rows that its list may yet lack."""
-    form, compute = request.form, session.threads.compute
-    ends, columns = bounds(request.block, form.grid.blocks), question.read_columns
+async def open_files(parts: Parts, request: OpenWindow, question: Question) -> list[OpenFile]:
+    (low, high), columns = request.ends, question.read_columns
     opening = (
-        parts.open(own, columns, with_sums=ends[0] <= own.tiles.low and own.tiles.high <= ends[1])
+        parts.open(own, columns, with_sums=low <= own.tiles.low and own.tiles.high <= high)
         for own in request.files
     )
-    files = await few_at_a_time(opening, FILES_AT_ONCE)
-    for at, own in enumerate(request.files):
-        if (rows := cancelled.get(own.file.name)) is not None:
-            files[at] = dataclasses.replace(files[at], cancelled=np.union1d(files[at].cancelled, rows))
+    return await few_at_a_time(opening, FILES_AT_ONCE)
+
+
+async def open_block(
+    session: Session, parts: Parts, request: OpenWindow, question: Question, whole: Sequence[Portion] = ()
+) -> tuple[Opened, Unsent]:
+    """`whole` has the block's part of every file, if all have been read already."""
+    form, compute, ends, columns = request.form, session.threads.compute, request.ends, question.read_columns
+    files = [own.file for own in whole] or await open_files(parts, request, question)
     window = await compute(lambda: Window(question, files))
     most_rows = sum(file.index.rows_between(*ends) for file in files)
     pool = session.pool_for_loading(form.grid, most_rows * form.grid.blocks)
@@ -105,7 +103,7 @@ async def open_block(
 
     async def read(step: tuple[int, int]) -> list[Portion]:
         wanted = [(*own, columns) for own in zip(request.files, files, strict=True)]
-        return await parts.portions(wanted, *step, pool)
+        return list(whole) or await parts.portions(wanted, *step, pool)
 
     def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
         rows = rows_between((own.tiles for own in request.files), *step)

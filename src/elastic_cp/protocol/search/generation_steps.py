@@ -62,11 +62,21 @@ def shared_dictionaries(view: View, layout: Layout) -> tuple[Located, ...]:
     )
 
 
-async def search(view: View, layout: Layout, blocks_back: asyncio.Event) -> None:
+async def check(view: View, layout: Layout) -> Found:
+    """Of a warm start, in the epoch that has built the blocks."""
+    (blocks_back := asyncio.Event()).set()
+    (searchers,) = teams.choose(view, layout, [layout.problem.settings.rank])
+    return await _continue(view, layout, searchers, blocks_back)
+
+
+async def search(
+    view: View, layout: Layout, blocks_back: asyncio.Event, checked: Awaitable[Found] | None = None
+) -> None:
     """For every rank that is yet to be trained. A team that has ended one search takes the next.
 
     Under a time limit it is only for the rank under way, since the others have their own shares of the time.
-    Only a searcher that has yet to gather its samples waits for `blocks_back`.
+    Only a searcher that has yet to gather its samples waits for `blocks_back`. A warm start may have been
+    `checked` already.
     """
     record = view.writer.record
     ranks = record.ranks if view.spec.time_limit_s is None else (record.rank,)
@@ -75,12 +85,18 @@ async def search(view: View, layout: Layout, blocks_back: asyncio.Event) -> None
 
     async def work(team: list[Searcher]) -> None:
         for rank in waiting:
-            await _search(view, layout.at_rank(rank), team, blocks_back)
+            await _search(view, layout.at_rank(rank), team, blocks_back, checked)
 
     await every(map(work, teams.choose(view, layout, due)))
 
 
-async def _search(view: View, layout: Layout, searchers: list[Searcher], blocks_back: asyncio.Event) -> None:
+async def _search(
+    view: View,
+    layout: Layout,
+    searchers: list[Searcher],
+    blocks_back: asyncio.Event,
+    checked: Awaitable[Found] | None,
+) -> None:
     rank, nodes = layout.problem.settings.rank, [each.node for each in searchers]
     quorum, found = Quorum(len(searchers), GRACE), _found(view, rank)
 
@@ -97,7 +113,10 @@ async def _search(view: View, layout: Layout, searchers: list[Searcher], blocks_
             await view.writer.write(commit)
 
     if layout.problem.warm and not found.standings.generations:
-        found = replace(await _continue(view, layout, searchers, blocks_back), absent=found.absent)
+        checking = checked or _continue(view, layout, searchers, blocks_back)
+        found = replace(await checking, absent=found.absent)
+        if checked and found.standings.done:  # No node has a trial, and the check is cheap to repeat.
+            return await view.writer.defer(commit)
     if not found.standings.done and (absent := stand_ins.to_do_without(view, nodes, rank, found)):
         found = replace(found, absent=absent)
         await view.writer.write(lambda record: replace(record, searches=record.searches | {rank: found}))

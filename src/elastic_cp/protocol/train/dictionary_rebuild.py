@@ -10,10 +10,11 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder
+from elastic_cp.protocol.core.tasks import both
 from elastic_cp.protocol.epochs import durability
 from elastic_cp.protocol.epochs.view import Recover, Stall, View
 from elastic_cp.protocol.listing.readers import check_readers, note_blind, readers
-from elastic_cp.protocol.load import copies, load_steps, room
+from elastic_cp.protocol.load import copies, load_steps, room, sums
 from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.train.epoch_start import lost_labels, lost_version
 from elastic_cp.protocol.train.live_center import may_be_kept
@@ -58,5 +59,8 @@ async def _from_input(view: View, layout: Layout, inputs: Inputs) -> Folder:
         # The workers' rows go with their blocks.
         await view.each(view.members, lambda _: m.FetchBlocks(view.epoch, {}))
     await load_steps.fill_again(view, inputs, layout.grid, range(layout.grid.blocks))
-    made = await load_steps.make_labels(view, layout.sharding, layout.dictionaries)
-    return await durability.secured(view, made.folder)
+    made, summed = await both(
+        load_steps.make_labels(view, layout.sharding, layout.dictionaries),
+        sums.save(view, load_steps.labels_path(view), layout.sharding.count),
+    )
+    return await durability.secured(view, load_steps.with_sums(view, made.dictionaries, summed))

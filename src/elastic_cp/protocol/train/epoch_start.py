@@ -76,7 +76,7 @@ async def serve(
         raise Stall(loss)
     first_rows = generation_steps.starting_rows(view) if start.is_fresh else None
     warm_rows = view.inventory.locate(first_rows, 0) if first_rows else None
-    shards, routes = by_node(view.owners), Routes(view)
+    shards, routes = by_node(view.owners), Routes(view, layout.problem)
     warm = view.writer.record.warm_start
     dictionaries = (
         generation_steps.shared_dictionaries(view, layout) if warm and warm.rows == first_rows else ()

@@ -26,12 +26,12 @@ BLOCKS_FOR_A_THIRD_KEEPER = 16
 
 
 class Routes:
-    def __init__(self, view: View) -> None:
+    def __init__(self, view: View, problem: Problem) -> None:
         assert view.sharding is not None
         self.of_block: list[dict[int, tuple[str, ...]]] = [{} for _ in view.blocks]
         """By shard, the relays' addresses on the way to the owner, if there are any."""
         self.of_shard: list[Relays] = []
-        areas, has_runs = _areas(view), len({node.zone for node in view.blocks}) == 1
+        areas, has_runs = _areas(view, problem), len({node.zone for node in view.blocks}) == 1
         has_runs &= len(set(areas.values())) > 1
         grouped = functools.cache(lambda blocks: _grouped({view.blocks[block] for block in blocks}, areas))
         for shard, owner in enumerate(view.owners):
@@ -78,10 +78,9 @@ def heads(view: View) -> list[tuple[Head, ...]]:
     return [tuple(Head(node, below[node]) for node in path if node in speakers) for path in paths]
 
 
-def _areas(view: View) -> dict[str, str]:
+def _areas(view: View, problem: Problem) -> dict[str, str]:
     """By machine. Empty if the rows of the mesh add up instead."""
-    assert view.writer.record.layout is not None
-    problem, nodes = view.writer.record.layout.problem, set(view.blocks)
+    nodes = set(view.blocks)
     rows = sum(size for mode, size in enumerate(problem.shape) if not problem.is_private(mode))
     zones = {node.machine: node.zone for node in (*view.blocks, *view.owners)}
     if placement.share_a_host(view.blocks):

@@ -177,7 +177,7 @@ async def pinned(view: View) -> Inputs:
         await writer.write(lambda record: replace(record, pin=pin, rereads=rereads))
     dataset = await with_lists(view, await newest())
     unsaved = writer.uncommitted.unsaved if writer.uncommitted else {}
-    undated = [own for own in dataset.tile_files if own.is_undated and own.file.name not in unsaved]
+    undated = [own for own in dataset.tile_files if own.is_undated and own.named()[-1].name not in unsaved]
     await ranges.find(view, (file for own in undated for file in own.named()))
     absent = [own for own in undated if not all(view.inventory.of(file.name) for file in own.named())]
     found, options = await view.cluster.host.threads.compute(

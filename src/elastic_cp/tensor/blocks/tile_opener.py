@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
@@ -20,7 +21,7 @@ from elastic_cp.tensor.blocks.entries import Entries
 from elastic_cp.tensor.blocks.giant_cells import PIECE, ROW, VOID, GiantCell
 from elastic_cp.tensor.blocks.row_numbers import index_type, renumbered
 from elastic_cp.tensor.blocks.settled import Settled
-from elastic_cp.tensor.days.calendar import DayHours
+from elastic_cp.tensor.days.calendar import DayHours, joined_hours
 from elastic_cp.tensor.days.counts import added, tallied
 from elastic_cp.tensor.days.hours import QUARTER_S, hours_of_quarters
 from elastic_cp.tensor.empty_cells import IS_VOID
@@ -65,6 +66,18 @@ class Tally(msgspec.Struct, frozen=True, eq=False):
     """The void ones that an empty cell kept out, by their `counts.marks`."""
     cancelled: float = 0.0
     """The rows' sizes exceed the cells' by at most this."""
+
+    @staticmethod
+    def total(parts: Sequence["Tally"]) -> "Tally":
+        return Tally(
+            sum(own.repeats for own in parts),
+            sum(own.superseded for own in parts),
+            sum(own.void for own in parts),
+            Equals.total([own.equals for own in parts] or [Equals.by_piece(0, *np.zeros((2, 0), np.bool_))]),
+            joined_hours(day for own in parts for day in own.hours),
+            functools.reduce(added, (own.incomplete for own in parts), {}),
+            sum(own.cancelled for own in parts),
+        )
 
 
 class Opened(msgspec.Struct, frozen=True, eq=False):

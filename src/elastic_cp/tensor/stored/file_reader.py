@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -109,7 +109,7 @@ class Portion:
     """Some sections of neighbouring tiles."""
 
     def __init__(self, file: OpenFile, tiles: range, sections: Mapping[int, Section]) -> None:
-        self._file, self._tiles, self._sections = file, tiles, sections
+        self.file, self._tiles, self._sections = file, tiles, sections
         self._entries = file.index.tiles[tiles.start : tiles.stop].tolist()
         self.rows: int = sum(rows for _, _, rows, _ in self._entries)
         self._parts = {at: file.index.parts(at)[tiles.start : tiles.stop].tolist() for at in sections}
@@ -119,9 +119,14 @@ class Portion:
     @functools.cached_property
     def key_bytes(self) -> int:
         """Of the long keys, once they are unpacked."""
-        if (column := self._file.index.long_key_column) is None or column not in self._sections:
+        if (column := self.file.index.long_key_column) is None or column not in self._sections:
             return 0
         return sum(long_keys.unpacked_bytes(self._sections[column][at]) for at in range(len(self._tiles)))
+
+    def cancelling(self, rows: Array) -> "Portion":
+        """With these rows of its file cancelled too."""
+        file = replace(self.file, cancelled=np.union1d(self.file.cancelled, rows))
+        return Portion(file, self._tiles, self._sections)
 
     def heads(self, low: int, high: int) -> Iterator[Heads]:
         """Those of the cuts, which need nothing that was spilled."""
@@ -132,9 +137,9 @@ class Portion:
             parts = {column: own[tile] for column, own in self._sections.items() if column != HEADS}
             packed = {at: described(own, start, *self._parts[at][tile][2:]) for at, own in parts.items()}
             keys = None
-            if (column := self._file.index.long_key_column) in packed:
+            if (column := self.file.index.long_key_column) in packed:
                 packed[column], keys = described(NO_ROWS, 0, 0, 0), (parts[column], start)
-            first_row = int(self._file.index.first_rows[self._tiles[tile]]) + start
+            first_row = int(self.file.index.first_rows[self._tiles[tile]]) + start
             (first_hash, *_, value_type), is_live = self._entries[tile], self._live(first_row, size)
             yield Cut(heads, first_hash, size, first_row, value_type, packed, parts, is_live, keys)
 
@@ -155,16 +160,16 @@ class Portion:
                 yield Heads(heads.labels.slice(first, end), heads.lengths[first:end]), tile, start, size
 
     def _heads(self, tile: int) -> PackedHeads:
-        return PackedHeads(self._sections[HEADS][tile], self._file.index.long_column)
+        return PackedHeads(self._sections[HEADS][tile], self.file.index.long_column)
 
     def _live(self, first_row: int, size: int) -> Array | None:
-        if not len(self._file.cancelled):
+        if not len(self.file.cancelled):
             return None
-        first, end = self._file.cancelled.searchsorted((first_row, first_row + size)).tolist()
+        first, end = self.file.cancelled.searchsorted((first_row, first_row + size)).tolist()
         if first == end:
             return None
         is_live = np.ones(size, np.bool_)
-        is_live[self._file.cancelled[first:end] - first_row] = False
+        is_live[self.file.cancelled[first:end] - first_row] = False
         return is_live
 
 
