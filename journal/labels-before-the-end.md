@@ -2,7 +2,7 @@
 
 **The problem.** At full size, without shared storage, the export was 5.6 s of a refresh's 19.3. It moved 1.72 GB at a steady 360 MB/s, with the client's tunnel at 1.4 cores and five of its eight cores idle. Before that the link had been idle for 13 s.
 
-The 0.9 to 1.9 s after the last node had rendered are no work of the command's. They are mostly the last 128 files on their way: 0.25 s passed between the last byte and the exit.
+The 0.9 to 1.9 s after the last node had rendered are no work of the command's. They are mostly the last 128 files on their way: the link was busy until the command's last half second.
 
 ## What the bytes are
 
@@ -40,7 +40,7 @@ So the labels are over a third, and they are known 3.5 s before the export begin
 | Labels early, in the order of the first pass's rows | 15.4 | It begins a second later, and a node must keep that order from a worker's rows until the export. It would serve cold fits too. |
 | **Labels early, in the order of last week's zeros** | **16.2** | Chosen. It needs only files that the nodes have. |
 
-**Our wrong guess** was that last week's zeros would predict too little, since half of a card's nonzeros come from a few stray taps. But seven of its eight weeks are the same taps. Most of the loss is from the new cards.
+**Our wrong guess** was that last week's zeros would predict too little, since many of a card's nonzeros stand for only a tap or two. But seven of its eight weeks are the same taps.
 
 ## How it works
 
@@ -68,7 +68,7 @@ With the encoding, 0.67 of the earlier bytes are left for the end. At full size 
 
 ## What stands in the way of 2 s
 
-The floats are 26 bits of entropy each, which is 0.84 GB, or 2.3 s of that link. They are not known before the last pass. Two things would go below that, and neither is built:
+The floats have about 26 bits of entropy each, which is 0.84 GB, or 2.3 s of that link. They are not known before the last pass. Two things would go below that, and neither is built:
 
 - Rounding them to 15 bits of mantissa would save a quarter. They are fitted to about 0.3%, but the export would no longer be the version that was scored.
 - An earlier pass's values could go ahead, and only the differences at the end. We estimate 9 bytes a card, with the client writing all the Parquet.
