@@ -111,6 +111,7 @@ class Roles:
         self._repeatable: dict[type, Handler] = {
             search.GetExcerpt: searching.excerpt,
             search.GetPackedExcerpt: searching.packed_excerpt,
+            search.FetchFirstRows: searching.fetch_first_rows,
             search.EndSearch: searching.end,
             Confirm: _acknowledge,
             inheritance.AddCounts: functools.partial(inheritance.add_counts, session),

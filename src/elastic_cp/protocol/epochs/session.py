@@ -27,7 +27,10 @@ from elastic_cp.protocol.core.timeline import note_size
 from elastic_cp.protocol.epochs import memory_budget
 from elastic_cp.protocol.epochs.messages import AsOf, Open, PeriodState
 from elastic_cp.protocol.epochs.periods import Period, Periods
+from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.storage.store import Store
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.labelling.dictionary import Dictionary
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.layout.ranges import Range
 
@@ -106,6 +109,10 @@ class Session:
     """By shard, a warm start's private rows until its worker takes them."""
     handouts: dict[int, Array] = field(default_factory=dict, init=False)
     """Packed, by checksum."""
+    dictionaries: dict[str, Dictionary] = field(default_factory=dict, init=False)
+    """By the file's name, those that its blocks were built with, until loading ends."""
+    first_files: "dict[str, asyncio.Task[dict[str, EarlierRows]]]" = field(default_factory=dict, init=False)
+    """By name, until training begins."""
     could_not_spill: bool = field(default=False, init=False)
     """In the epoch before."""
 
@@ -208,6 +215,15 @@ class Session:
     async def soon(self, work: Callable[[], T], size_bytes: int) -> T:
         """For arithmetic that others wait for, on so many bytes."""
         return work() if size_bytes <= INLINE_BYTES else await self.threads.quick(work)
+
+    async def dictionary(self, file: Located) -> Dictionary:
+        return self.dictionaries.get(file.name) or await self.store.load(file, Dictionary)
+
+    async def first_rows(self, file: Located) -> dict[str, EarlierRows]:
+        """Those that the shared rows begin as. All who ask on this node share one fetch."""
+        if file.name not in self.first_files:
+            self.first_files[file.name] = self.scope.spawn(self.store.load(file, dict[str, EarlierRows]))
+        return await self.scope.outcome(self.first_files[file.name])
 
     async def save(self, name: str, value: object) -> Stored:
         return await self.store.save(name, value, self.opened.replica_holders, self.opened.copies, self.scope)

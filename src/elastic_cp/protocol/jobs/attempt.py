@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 
 from elastic_cp.protocol.changes import head_start
 from elastic_cp.protocol.changes.change_epoch import Changing
@@ -143,13 +144,17 @@ class Attempt:
         async with self._past_blind_machines():
             with contextlib.closing(WarmBeginning(view)) as warm:
                 if self.inputs:
-                    await load_steps.load(view, self.inputs, self.fix_inputs, warm.begin)
+                    await load_steps.load(view, self.inputs, partial(self._while_building, warm), warm.begin)
                 layout = writer.record.layout
                 assert layout is not None
                 if writer.uncommitted:
                     warm.then(writer.uncommitted.loaded.set)
                 self._fit = Fit(view, layout.at_rank(writer.record.rank), earned, warm)
                 await self._fit.run(on_running)
+
+    async def _while_building(self, warm: WarmBeginning) -> None:
+        warm.fetch_rows()
+        await self.fix_inputs()
 
     async def _go_back_to_the_best(self) -> None:
         """Ends the epoch, unless that version is the latest already, or is lost."""

@@ -11,10 +11,13 @@ from elastic_cp.protocol.core.records import Found, Layout
 from elastic_cp.protocol.core.tasks import Scope
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import room
-from elastic_cp.protocol.search import generation_steps
+from elastic_cp.protocol.search import generation_steps, teams
+from elastic_cp.protocol.search.messages import FetchFirstRows
 from elastic_cp.protocol.train import epoch_start, live_center
 from elastic_cp.protocol.train.live_center import Start
 from elastic_cp.tensor.layout.grid import is_narrow
+
+MOST_FETCHED_BYTES = 16 << 20
 
 
 class WarmBeginning:
@@ -23,6 +26,16 @@ class WarmBeginning:
         self.checked: asyncio.Task[Found] | None = None
         self._served: asyncio.Task[Start] | None = None
         self.is_training = asyncio.Event()
+
+    def fetch_rows(self) -> None:
+        """While the blocks are built. So many nodes take a while to get one file from its few holders."""
+        view, warm, sharding = self._view, self._view.writer.record.warm_start, self._view.sharding
+        if warm and sharding and len(view.blocks) > 1 and warm.rows.files[0].size <= MOST_FETCHED_BYTES:
+            (searchers,) = teams.choose(view, (), [view.writer.record.rank])
+            nodes = [own.node for own in searchers]
+            nodes += (node for shard, node in enumerate(view.owners) if not sharding.is_private(shard))
+            request = FetchFirstRows(view.epoch, view.inventory.locate(warm.rows, 0))
+            self._scope.spawn(view.each(nodes, lambda _: request))
 
     def begin(self, layout: Layout) -> None:
         """Only where the check is likely to find nothing to search for."""

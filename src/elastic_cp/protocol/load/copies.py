@@ -196,7 +196,7 @@ async def _until_copies_pay(view: View, *, is_assigned: bool) -> None:
     """They insure the load, and slow the fit. A fit that ends this soon is at risk for less long without."""
     record, members = view.writer.record, view.cluster.members
     after_s, thin_s = UNINSURED_SHARE * reading_s(record), 0.0
-    if all(source.machines is None for source in (await job_inputs(view)).sources):
+    if _layout(view).dataset or all(own.machines is None for own in (await job_inputs(view)).sources):
         after_s = max(after_s, COPY_AFTER_S)
         if not (layout := _layout(view)).grid.in_hash_order:
             thin_s = await thin_links.crossing_s(view, CROSSING_BYTES * layout.problem.totals.nnz)

@@ -24,6 +24,7 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.post import Post, grouped
 from elastic_cp.protocol.load.shuffler import Shuffler
+from elastic_cp.protocol.windows.shared import SHARE_IN_USE
 from elastic_cp.tensor.blocks.builder import Built
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.blocks.tile_opener import Tally
@@ -43,7 +44,7 @@ class Labeller:
         """Those merged here, and those fetched for this node or its peers."""
         self._fetching: dict[int, asyncio.Task[None]] = {}
         self._changed = session.scope.signal()
-        self._ended = False
+        self._ended = self._has_opened_ranges = False
 
     @functools.cached_property
     def _post(self) -> Post[m.Offered]:
@@ -124,13 +125,10 @@ class Labeller:
             plan, me = self._shuffler.plan, session.host.me.address
             by_hop = grouped(owners, lambda shard: plan.mesh.next_hop(me, owners[shard], plan.shunned))
             replies = await every(self._ask(address, owners, shards) for address, shards in by_hop.items())
-        return await self._finish(
-            list(self._drafts.by_block),
-            sharding,
-            {s: found for reply in replies for s, found in reply.items()},
-            {},
-            m.Unobserved(),
-        )
+        found = {shard: own for reply in replies for shard, own in reply.items()}
+        session.dictionaries = {f"{request.folder}/{shard}": own for shard, own in found.items()}
+        self._has_opened_ranges = plan.opens_ranges
+        return await self._finish(list(self._drafts.by_block), sharding, found, {}, m.Unobserved())
 
     async def rebuild(self, request: m.Rebuild) -> None:
         files = request.dictionaries
@@ -160,10 +158,13 @@ class Labeller:
         self._ended = True
         for drafts in (self._drafts, self._drafts.of_keys):
             drafts.clear(keeps_chunks=request.keeps_chunks)
-        for held in (self._dictionaries, self._offers):
+        for held in (self._dictionaries, self._offers, self._session.dictionaries):
             held.clear()
         self._changed.notify()
-        self._session.host.release_memory()
+        host = self._session.host
+        # A dataset's opening frees little, and training would have to ask for those pages again.
+        if not self._has_opened_ranges or host.resident_bytes() > SHARE_IN_USE * host.me.memory_bytes:
+            host.release_memory()
 
     def _refuse_if_ended(self) -> None:
         if self._ended:

@@ -190,7 +190,7 @@ async def make_labels(view: View, sharding: Sharding, earlier: Folder | None = N
         return m.SaveDictionaries(epoch, sharding, tuple(shards), path, expected)
 
     builds = [
-        (node, m.Build(epoch, sharding, view.owners_of(own), only_offers=earlier is not None))
+        (node, m.Build(epoch, sharding, view.owners_of(own), path, only_offers=earlier is not None))
         for node, own in by_node(view.blocks).items()
     ]
     saves = [(node, save(own)) for node, own in by_node(view.owners).items()]

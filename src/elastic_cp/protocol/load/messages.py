@@ -239,6 +239,8 @@ class Build(Request[BuiltBlocks], frozen=True):
     epoch: Epoch
     sharding: Sharding
     owners: dict[int, str]
+    folder: str
+    """In which the owners save the dictionaries."""
     only_offers: bool = False
     """The blocks then stay drafts."""
 

@@ -65,7 +65,7 @@ def shared_dictionaries(view: View, layout: Layout) -> tuple[Located, ...]:
 async def check(view: View, layout: Layout) -> Found:
     """Of a warm start, in the epoch that has built the blocks."""
     (blocks_back := asyncio.Event()).set()
-    (searchers,) = teams.choose(view, layout, [layout.problem.settings.rank])
+    (searchers,) = teams.choose(view, layout.problem.shape, [layout.problem.settings.rank])
     return await _continue(view, layout, searchers, blocks_back)
 
 
@@ -87,7 +87,7 @@ async def search(
         for rank in waiting:
             await _search(view, layout.at_rank(rank), team, blocks_back, checked)
 
-    await every(map(work, teams.choose(view, layout, due)))
+    await every(map(work, teams.choose(view, layout.problem.shape, due)))
 
 
 async def _search(

@@ -81,6 +81,13 @@ class SaveTrial(Request[Stored], frozen=True):
     file: str
 
 
+class FetchFirstRows(Request[None], frozen=True):
+    """Before they are needed."""
+
+    epoch: Epoch
+    file: Located
+
+
 class EndSearch(Request[None], frozen=True):
     epoch: Epoch
     rank: int

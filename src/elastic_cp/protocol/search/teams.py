@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from elastic_cp.model.search import tournament
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.records import Layout
 from elastic_cp.protocol.epochs.allocation import SMALLEST_TEAM
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import stand_ins
@@ -20,7 +19,7 @@ class Searcher(NamedTuple):
     """The one that its sample is drawn from first. That is its own, if it has one."""
 
 
-def choose(view: View, layout: Layout, ranks: Sequence[int]) -> list[list[Searcher]]:
+def choose(view: View, shape: Sequence[int], ranks: Sequence[int]) -> list[list[Searcher]]:
     """Each team's searchers: one a node and a core, spread over the layers, and the coordinator last.
 
     Workers without a block join the search of a single one, unless their replicas would need much memory.
@@ -35,7 +34,7 @@ def choose(view: View, layout: Layout, ranks: Sequence[int]) -> list[list[Search
     chosen: dict[Member, int] = {}
     busy, spared = Counter[str](), stand_ins.busy_nodes(view)
     able = [Searcher(view.blocks[block], block) for block in order]
-    if count == 1 and not view.spec.grid and is_narrow(layout.problem.shape, max(ranks, default=0)):
+    if count == 1 and not view.spec.grid and is_narrow(shape, max(ranks, default=0)):
         able += (Searcher(node, 0) for node in view.workers[: tournament.KEPT])
     for node, block in able:
         if node not in chosen and node not in spared and busy[node.host] < view.opened[node].cores:

@@ -68,8 +68,6 @@ class Serving:
         self._step = 0
         self._stepped = session.scope.signal()
         self._applying = asyncio.Lock()
-        self._first_files: dict[str, asyncio.Task[dict[str, EarlierRows]]] = {}
-        """By name, until training begins."""
         self._paged: set[int] = set()
         self._turns = asyncio.Semaphore(PAGED_SHARDS_AT_ONCE)
 
@@ -82,7 +80,7 @@ class Serving:
                 recall = m.Recall(request.epoch, block, shard, order.run)
                 return await self._session.peers.insist(address, recall)
             if order.run and not order.rows:
-                whole, run = await self._session.store.load(order.dictionary, Dictionary), order.run
+                whole, run = await self._session.dictionary(order.dictionary), order.run
                 labels = whole.labels[run.mode].take(np.arange(run.start, run.stop))
                 part = replace(whole, labels={run.mode: labels}, margins=run.of(whole.margins))
                 return await self._session.threads.compute(lambda: self._first_rows(request, part, {}))
@@ -90,7 +88,7 @@ class Serving:
                 return order.run.of(await rows_of(shard, replace(order, run=None)))
             if order.rows:
                 return (await self._session.store.load(order.rows, Shard)).rows
-            dictionary = await self._session.store.load(order.dictionary, Dictionary)
+            dictionary = await self._session.dictionary(order.dictionary)
             if order.earlier and shard not in self._paged:
                 begin_to_continue(self._session, shard, order.earlier, dictionary)
             elif order.earlier and (rows := await continued_rows(self._session, order.earlier, dictionary)):
@@ -176,7 +174,7 @@ class Serving:
             elif request.unpin:
                 owner.unpin()
 
-        self._first_files.clear()
+        self._session.first_files.clear()
         await self._stepped.until(lambda: self._step >= request.after)
         async with self._applying:
             if request.step > self._step:
@@ -297,12 +295,7 @@ class Serving:
         return set() if rule.mass is None else rows.keys() - {self._state().problem.slice_mode}
 
     async def first_rows(self, request: m.GetFirstRows) -> dict[str, EarlierRows]:
-        session, file = self._session, request.file
-        if file.name not in self._first_files:
-            self._first_files[file.name] = session.scope.spawn(
-                session.store.load(file, dict[str, EarlierRows])
-            )
-        earlier = await session.scope.outcome(self._first_files[file.name])
+        session, earlier = self._session, await self._session.first_rows(request.file)
         if not request.labels:
             return earlier
         wanted = {name: mode for name, mode in earlier.items() if name in request.labels}
@@ -341,7 +334,7 @@ class Serving:
         known = await known_of(labels) if names else {}
         found = await session.threads.compute(alone)
         if len(found) < len(names):
-            shards = await every(session.store.load(each, Dictionary) for each in request.dictionaries)
+            shards = await every(session.dictionary(each) for each in request.dictionaries)
             whole = await session.threads.compute(lambda: joined(shards, list(names.keys() - found.keys())))
             known = await rows_for(session, await known_of({}), request.warm_pieces, by_name(whole.labels))
             found |= await session.threads.compute(lambda: among(whole))
