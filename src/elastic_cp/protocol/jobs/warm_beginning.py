@@ -18,6 +18,8 @@ from elastic_cp.protocol.train.live_center import Start
 from elastic_cp.tensor.layout.grid import is_narrow
 
 MOST_FETCHED_BYTES = 16 << 20
+SENDING_S = 2e-4
+"""In which the leader sends one block its order to train, with some to spare."""
 
 
 class WarmBeginning:
@@ -58,6 +60,7 @@ class WarmBeginning:
         async def in_turn(checked: asyncio.Task[Found]) -> None:
             if (await checked).standings.done:
                 await self.is_training.wait()
+                await asyncio.sleep(SENDING_S * len(self._view.blocks))
             work()
 
         if self.checked:
