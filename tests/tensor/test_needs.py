@@ -25,7 +25,19 @@ def test_it_is_never_under_and_within_half(shape, rows, rank, loss, value_bytes,
     grid = Grid((3, *[1] * (len(shape) - 1)), 0)
     extent = needs.Extent(rows // 3, rows // 3, value_bytes, (shape[0] // 3, *shape[1:]), (0,) * len(shape))
     memory = needs.block_memory(extent, grid, Settings(rank=rank, loss=loss))
-    assert 1 <= (needs.CLIENT_BYTES + needs.host_bytes([[memory]] * 3, 10**11)) / 1e9 / peak_gb <= 1.5
+    assert (
+        1
+        <= (needs.client_bytes(extent, grid) + needs.host_bytes([[memory]] * 3, 10**11)) / 1e9 / peak_gb
+        <= 1.5
+    )
+
+
+def test_the_clients_sums_of_a_wide_mode_are_counted():
+    """Four nodes shared the block, and the client took 0.34 of the 1.0 GB."""
+    grid = Grid((1, 1, 1), 0, threads=4)
+    extent = needs.Extent(4_000_000, 4_000_000, 1, (1_946_151, 1_729_081, 24), (0,) * 3)
+    nodes = [[needs.block_memory(extent, grid, Settings(rank=2))], [], [], []]
+    assert 1e9 <= needs.client_bytes(extent, grid) + needs.host_bytes(nodes, 10**11) <= 1.5e9
 
 
 @pytest.mark.parametrize(("nodes", "has_gb"), [(32, 48), (512, 128)])

@@ -340,9 +340,8 @@ class Census:
         grid = choose_grid(
             seen, rows, self._schema, nodes // threads, None, "hash", threads, masked, log_link=log_link
         )
-        memory = needs.block_memory(
-            needs.average_extent(seen, shape, rows, grid, self._schema.key), grid, settings
-        )
+        extent = needs.average_extent(seen, shape, rows, grid, self._schema.key)
+        memory, client_bytes = needs.block_memory(extent, grid, settings), needs.client_bytes(extent, grid)
         by_node = [[memory] if node < grid.blocks else [] for node in range(nodes)]
         return Inspection(
             modes=tuple(modes),
@@ -356,7 +355,7 @@ class Census:
             rows_by_day={str(date_of(day)): own.rows for day, own in self.hours},
             has_personal_times=bool(self.hours) and not self._times[int(np.argmax(shape))].are_two,
             rank=rank,
-            memory_bytes=int(needs.CLIENT_BYTES + needs.host_bytes(by_node, resources.memory_bytes())),
+            memory_bytes=int(client_bytes + needs.host_bytes(by_node, resources.memory_bytes())),
             version_bytes=needs.version_bytes(shape, rank),
         )
 

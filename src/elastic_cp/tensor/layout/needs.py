@@ -26,6 +26,8 @@ from elastic_cp.tensor.source import Mode
 NODE_BYTES = 25e6
 """A process with the libraries' own buffers."""
 CLIENT_BYTES = 150e6
+SUMMED_LABEL_BYTES = 160
+"""What the client takes for each label of a shared mode, while it writes the result's sums beside the fit."""
 LANE_BYTES = 128 << 20
 """A block makes tiles of its lanes when they hold this much."""
 WHOLE_LANES = 2.5
@@ -235,6 +237,12 @@ def least_memory(rows: int, grid: Grid, settings: Settings) -> Memory:
     """Of an average block, where only the number of rows is known."""
     each, modes = rows // grid.blocks, len(grid.counts)
     return block_memory(Extent(each, 1, 1, (1,) * modes, (0,) * modes), grid, settings)
+
+
+def client_bytes(extent: Extent, grid: Grid) -> float:
+    modes = list(zip(extent.layers, extent.label_bytes, grid.counts, strict=True))
+    del modes[grid.slice_mode]
+    return CLIENT_BYTES + sum(own * count * (SUMMED_LABEL_BYTES + 4 * length) for own, length, count in modes)
 
 
 def host_bytes(nodes: Sequence[Sequence[Memory]], has_bytes: int) -> int:
