@@ -42,7 +42,7 @@ def tensor(with_giants=False):
 class HurriedJob(Job):
     """Its slow blocks are stopped when the controller says so."""
 
-    cut = 0
+    cut = cut_at_first = 0
 
     def _train(self, index):
         replica, pass_s = self.replicas[index], self.entry_s * self.problem.totals.nnz / BLOCKS
@@ -53,7 +53,10 @@ class HurriedJob(Job):
             replica, plan, factors, lambda: next(polls) >= part * POLLS
         )
         outcome = super()._train(index)
-        self.cut += outcome[3].passes < 1
+        if self._plan.brief and self._plan.barrier:
+            self.cut_at_first += outcome[3].passes < 1
+        else:
+            self.cut += outcome[3].passes < 1
         return outcome
 
 
@@ -82,6 +85,21 @@ def test_cuts_end_once_they_would_hold_the_center_back_or_miss_busy_slices(with_
     hurried = fitted(HurriedJob, tensor(with_giants), slowdowns)
     assert hurried.cut == len(slowdowns)
     assert hurried.fit() == pytest.approx(fitted(Job, tensor(with_giants), slowdowns).fit(), rel=1e-3)
+
+
+@pytest.mark.parametrize("slowdowns", [{}, {3: 2.0, 17: 1.6}])
+def test_a_warm_fits_second_pass_closes_the_center_though_its_first_was_cut(slowdowns):
+    plain = fitted(Job, tensor(), {})
+    job = HurriedJob(tensor(), Settings(rank=RANK), plain.factors(), 1e-3, 1e-5, slowdowns, searchers=0)
+    job.step()
+    assert job.cut_at_first == len(slowdowns)
+    job.step()
+    mass = np.array(job.controller._memory.mass)
+    for rows, observed in zip(job.factors()[1:], job.tensor.margins[1:], strict=True):
+        assert rows @ mass == pytest.approx(observed, rel=1e-5)
+    assert slowdowns or job.controller.plan.refit
+    assert job.run().verdict is Verdict.CONVERGED and counts_astray(job) < 1e-5
+    assert job.fit() == pytest.approx(plain.fit(), rel=1e-3)
 
 
 def test_nobody_is_hurried_until_nine_in_ten_are_ready():

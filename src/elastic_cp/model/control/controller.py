@@ -9,7 +9,8 @@ Every loss and method takes one route:
     FINISH   fit the slice mode to the final shared rows       after one step                the verdict
 
 While `elastic` trains on counts, the center is a running sum of differences. So a closing step comes before
-every last refit. It waits for all blocks, and builds the shared rows anew from the counts of each.
+every last refit. It waits for all blocks, and builds the shared rows anew from the counts of each. A pass
+that is likely to be the last does that itself.
 
 In TRAIN, each round of progress estimates leads to one of these:
 
@@ -230,8 +231,12 @@ class Controller:
         return close_at
 
     def hurry_at(self, ready: Mapping[int, float], now: float) -> float:
-        """When to tell the other blocks to propose what they have. `ready` is in the order of arrival."""
-        if not self.plan.brief or self.plan.barrier or self._quorum.behind:
+        """When to tell the other blocks to propose what they have. `ready` is in the order of arrival.
+
+        A warm fit's first pass is cut like later ones, since its second builds the center anew.
+        """
+        is_redone = self._problem.warm and is_large(self._problem) and not has_long_passes(self._problem)
+        if not self.plan.brief or (self.plan.barrier and not is_redone) or self._quorum.behind:
             return math.inf
         return cuts.due_at(list(ready.values()), self._problem.blocks, self._quorum.began_at or now)
 
@@ -397,7 +402,7 @@ class Controller:
         if done.share < 1:
             self._running.refined_in = self._lateness.steps
         elif self._running.ages and not cuts.are_harmless(self._running.ages, tally):
-            self._running.may_cut = False
+            self._running.may_cut &= done.anew
             self._running.refined_in = self._lateness.steps
         self._measure_pull(tally)
         self._status["period_passes"] = passes
@@ -517,8 +522,9 @@ class Controller:
         fall = self._progress_estimates.fall**0.8  # Falls grow a little milder.
         if self._problem.warm or first_share(self._problem) <= 1 / 2:
             # Of what other slices left to gain, the first whole pass takes nearly all. If much more is needed
-            # the data differ, and the pace may swing.
-            fall = 0 if self._memory.whole == 2 else fall if self._memory.whole < SHORT_FIT else 1
+            # the data differ, and the pace may swing. In a warm fit the momentum's first pass takes as much.
+            whole = self._memory.whole
+            fall = 0 if whole <= 2 + self._problem.warm else fall if whole < SHORT_FIT else 1
         expected = self._progress_estimates.residual * min(max(fall, 1 / NEAR_CONVERGENCE), 1)
         return self._memory.whole > 1 and expected <= 1
 
@@ -605,6 +611,7 @@ class Controller:
         estimated = self._running.estimates > 0 and is_near and self._has_long_passes()
         self._running.estimates = MOST_ESTIMATES if anchor else (self._running.estimates - 1) * estimated
         mass = () if first or anchor or estimated else self._mass_for_two_passes()
+        waits |= not (anchor or estimated) and self._is_likely_last()
         return replace(
             self._common_plan(),
             barrier=waits,
@@ -622,6 +629,14 @@ class Controller:
             anchor=anchor,
             estimated=estimated,
         )
+
+    def _is_likely_last(self) -> bool:
+        """Of the next pass of a short fit. A closing step would wait for all of it anyway."""
+        memory, residual = self._memory, self._progress_estimates.residual
+        is_near = residual <= NEAR_CONVERGENCE or (self._problem.warm and memory.whole == 1)
+        is_calm = not (self._quorum.behind or self._away or self._running.lost.since)
+        is_short = 0 < memory.whole < SHORT_FIT - 1 and memory.share == self._running.caution == 1
+        return is_near and is_calm and is_short and self._is_plain() and is_large(self._problem)
 
     def _mass_for_two_passes(self) -> tuple[float, ...]:
         mass, is_whole = self._running.mass, self._memory.share == self._running.caution == 1

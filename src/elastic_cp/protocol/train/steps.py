@@ -313,7 +313,8 @@ class Steps:
         """Of the epoch's first step. Returns those blocks."""
         quorum = Quorum(len(self.sequences), GRACE)
         quorum.begin(now())
-        while (wait_s := quorum.close_at(self._arrivals, now()) - now()) > 0:
+        due_at = quorum.close_at, self._controller.hurry_at
+        while (wait_s := min(each(self._arrivals, now()) for each in due_at) - now()) > 0:
             await self._arrived.wait(None if wait_s == math.inf else wait_s)
         self._outbox.put_nowait(self._hurries(self._arrivals))
         return set(range(len(self.sequences))).difference(self._arrivals)
