@@ -19,6 +19,8 @@ Cases: cluster 11
 | Beside the cluster file | It would outlive a restore of all machines, with the same effect. |
 | **An extended attribute of the node's lock** | The released backup script leaves it out, and its restore moves the lock aside. A snapshot of the disk keeps it. |
 
+[A later fix](a-ledger-that-catches-up-hides-its-loss.md) moved it to a file, and removed two of these limits.
+
 **Limits.** Nothing is noticed if all those disks go back too, or have no extended attributes. Nor is it if they all start after the ledger has made as many writes as it lost, or if only the last seconds are lost. A leader that hears only its own machine does not renew its lease, as our first test showed, so it remembers nothing later.
 
 **Cost.** A restore of only the ledger hosts now needs `resume --lose-history`, as it did beside running workers. The leader writes an attribute every 2 s, without a sync. There is no new message.

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 
 import pytest
@@ -24,16 +23,12 @@ def test_a_worker_that_was_stopped_stalls_the_cluster_until_the_operators_word(
 ):
     def remembered():
         with contextlib.suppress(ValueError):
-            return json.loads(bookmarks.of_node(worker.data_dir / "nodes/0").at_start)[0]
+            return json.loads(bookmarks.of_node(worker.data_dir / "nodes/0").at_start)[0][0]
         return 0
 
     def has_gone_back():
         return any(note.startswith("the ledger has gone back") for note in cluster.overview()[1])
 
-    try:
-        os.setxattr(tmp_path, bookmarks.ATTRIBUTE, b"")
-    except OSError:
-        pytest.skip("this file system has no extended attributes")
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     host, worker, other = machines = Machines(tmp_path, count=3, ledgers=1)
     host.nodes = 0

@@ -78,14 +78,14 @@ class Leader:
             record=JobRecord(id="job", submitted_at=0, spec=self.spec), uncommitted=None
         )
         self.cluster = SimpleNamespace(
-            members=SimpleNamespace(known=lambda: NODES, speeds=SimpleNamespace(usual={})),
+            members=SimpleNamespace(known=lambda: NODES, slow={}, speeds=SimpleNamespace(usual={})),
             allocation=SimpleNamespace(lessons=lambda _: Lessons(), has_stalled_on_a_share=lambda _: True),
             host=SimpleNamespace(me=None, threads=SimpleNamespace(quick=self._aside, compute=self._aside)),
         )
         by_id = {node.id: node for node in NODES}
         named = (each for own in files for each in own.named())
         self.inventory = Inventory({own.name: [by_id[node] for node in own.stored.holders] for own in named})
-        self.sent_bytes = self.longest_step = self._lines = 0
+        self.sent_bytes = self.longest_step = self._lines = self.reading = 0
 
     def run(self, work):
         def count(*_):
@@ -111,7 +111,7 @@ class Leader:
 
     async def call(self, _, request):
         self.sent_bytes += len(codec.dumps(request))
-        return SimpleNamespace(files=[], lost_files=[], cancelled=[], counts=SimpleNamespace(doubted=[]))
+        return write_steps.m.Rewritten([], {}, SimpleNamespace(doubted=[]), 0, None)
 
     async def calls(self, calls):
         return [await self.call(*call) for call in calls]

@@ -62,7 +62,7 @@ async def go_back_unseen_over(world, change, *, bookmarks=True):
 
 @scenario()
 async def test_an_add_that_the_ledger_lost_while_no_node_ran_comes_back_from_the_disks(world):
-    """On disks without extended attributes."""
+    """The nodes' bookmarks have gone back with it."""
     await add(world)
     await go_back_unseen_over(world, add, bookmarks=False)
     assert record_of(world).version == 2 and "has gone back to version 2" in await notes(world)

@@ -44,7 +44,7 @@ def test_a_refresh_opens_one_epoch_and_hashes_its_files_in_the_shuffle():
 
 
 async def repeat_a_chunk_of_the_add_in_the_fit(world, taps):
-    delivered, job = world.when(request("Deliver")), await refresh(taps)
+    delivered, job = world.when(request("Deliver", at=followers(world)[0])), await refresh(taps)
     flight = (await delivered).detail
     world.wires.delays.append(lambda own: own.kind == "OpenWindow" and 1.0)
     await world.when(reply("Rewrite"))

@@ -9,8 +9,8 @@ from elastic_cp.protocol.jobs import election
 from elastic_cp.protocol.jobs.upkeep import Upkeep
 from elastic_cp.protocol.storage import last_copies
 from elastic_cp.protocol.storage.inventory import scattered
-from tests.simulation import test_datasets
-from tests.simulation.scenarios import finished, followers, holders, play, request, training, written
+from tests.simulation import test_datasets, users
+from tests.simulation.scenarios import finished, followers, holders, play, request, stalled, training, written
 from tests.simulation.world import World
 
 
@@ -156,19 +156,80 @@ def test_a_copy_does_not_wait_for_a_holder_that_has_been_given_up():
     after_a_first_loss(story)
 
 
-@pytest.mark.parametrize("copying_s", [0.3, 100.0])
-def test_a_job_waits_for_last_copies_but_not_for_long(copying_s):
+def test_no_job_begins_to_load_while_a_file_of_a_dataset_has_one_copy():
     async def story(world, taps):
         name = next(name for name in taps.record.files() if world.leader not in holders(world, name))
-        world.wires.delays.append(lambda flight: flight.kind == "Copy" and copying_s)
+        mended_at = world.now + 40
+        world.wires.delays.append(lambda flight: flight.kind == "Copy" and max(0, mended_at - world.now))
         for place in live_holders(world, name)[1:]:
             place.lose_power()
         await asyncio.sleep(1)
-        began = world.now
         await taps.fit()
         await world.when(request("Prepare"))
-        assert (fewest_copies(world, taps) >= 3) == (copying_s < last_copies.LONGEST_WAIT_S)
-        assert world.now - began < last_copies.LONGEST_WAIT_S + 1
+        assert fewest_copies(world, taps) >= 2
+
+    after_a_first_loss(story)
+
+
+def leave_a_last_copy(world, taps):
+    name = next(name for name in taps.record.files() if world.leader not in holders(world, name))
+    for place in live_holders(world, name)[1:]:
+        place.lose_power()
+
+
+@pytest.mark.parametrize("copying_s", [0.3, 100.0])
+def test_a_job_waits_for_third_copies_but_not_for_long(copying_s):
+    async def story(world, taps):
+        def delay_s(flight):
+            return flight.kind == "Copy" and (0.3 if fewest_copies(world, taps) < 2 else copying_s)
+
+        world.wires.delays.append(delay_s)
+        leave_a_last_copy(world, taps)
+        await asyncio.sleep(1)
+        prepared = world.when(request("Prepare"))
+        await taps.fit()
+        await users.until(world, lambda: fewest_copies(world, taps) >= 2)
+        began = world.now
+        await prepared
+        assert (fewest_copies(world, taps) >= 3) == (copying_s < last_copies.THIRD_COPIES_S)
+        assert world.now - began < last_copies.THIRD_COPIES_S + 1
+
+    after_a_first_loss(story)
+
+
+@pytest.mark.parametrize("with_the_leader", [False, True])
+def test_a_job_at_work_stops_for_last_copies_and_says_so(with_the_leader):
+    async def story(world, taps):
+        job = await training(world, exchanges=10**6, grid=(2, 1, 1))
+        used = {world.leader, *map(world.place, world.records[job].workers)}
+        lone = min(
+            (live_holders(world, name) for name in taps.record.files()), key=lambda own: len(used & {*own})
+        )
+        mended_at = world.now + 30
+        world.wires.delays.append(lambda flight: flight.kind == "Copy" and max(0, mended_at - world.now))
+        for place in [*sorted(lone, key=used.__contains__)[:2], *[world.leader] * with_the_leader]:
+            place.lose_power()
+        await stalled(world, job, "the repair of dataset taps", 5)
+        await users.until(world, lambda: world.records[job].state == "running", 60)
+        assert fewest_copies(world, taps) >= 2
+        await world.control.cancel(job)
+
+    after_a_first_loss(story)
+
+
+def test_last_copies_that_cannot_be_copied_hold_up_no_job():
+    async def story(world, taps):
+        world.wires.delays.append(lambda flight: flight.kind == "Copy" and 1.0)
+        for place in world.places:
+            place.platter.full = True
+        leave_a_last_copy(world, taps)
+        await asyncio.sleep(1)
+        began, prepared = world.now, world.when(request("Prepare"))
+        await taps.fit()
+        await prepared
+        assert world.now - began < 2 * last_copies.THIRD_COPIES_S
+        for place in world.places:
+            place.platter.full = False
 
     after_a_first_loss(story)
 

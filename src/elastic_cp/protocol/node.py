@@ -133,6 +133,7 @@ class Roles:
             reassigning.GetPace: functools.partial(range_transfer.tell_pace, session),
             reassigning.CountSlices: functools.partial(range_transfer.count_slices, session),
             changes.GetCancelled: rewriting.get_cancelled,
+            changes.GetWritePace: rewriting.get_pace,
         }
         # The most frequent, which end with the epoch by themselves and so need no task of its scope.
         self._direct: dict[type, Handler] = {
@@ -181,7 +182,7 @@ class Roles:
             ),
             OpenAhead: (ahead.open_ahead, ("block",)),
             changes.FindErased: (rewriting.find_erased, ("block",)),
-            changes.Rewrite: (ahead.rewrite, ("block",)),
+            changes.Rewrite: (ahead.rewrite, ("block", "part")),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
             late_options.FindMarkers: (
                 functools.partial(late_options.find_markers, session, parts),
@@ -235,6 +236,7 @@ class Roles:
         """Also the work that would outlive the epoch."""
         self.session.scope.close()
         self.session.periods.clear()
+        self.drafts.drop_writes()
         self.searches.keep_only(())
 
     async def handle(self, request: Request[Any]) -> Any:
@@ -449,6 +451,7 @@ class Node:
             tuple(each.ranges for each in roles.session.spare),
             roles.session.could_not_spill,
             roles.session.period_states(),
+            roles.drafts.of_add.report() if roles.drafts.of_add else None,
         )
 
     async def _release_memory(self) -> None:

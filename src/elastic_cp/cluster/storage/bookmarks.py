@@ -1,29 +1,28 @@
-"""A node's Bookmark is an extended attribute of its lock, which the manual's backup does not take along.
+"""A node's Bookmark is a file named `scratch`, since every release's backup script leaves that name out.
 
-Running machines are backed up after the ledger, so a restored file would speak of a later ledger.
+Running machines are backed up after the ledger, so a restored one would speak of a later ledger.
 """
 
 import contextlib
 import os
-import sys
 import threading
 from pathlib import Path
 
 from elastic_cp.protocol.core.ports import Bookmark
 
-ATTRIBUTE = "user.elastic-cp.ledger"
+PATH = "bookmark/scratch"
 
 
 def of_node(folder: Path) -> Bookmark:
-    if sys.platform != "linux":
-        return Bookmark()
-    path, found, saving = folder / "lock", b"", threading.Lock()
+    path, found, saving = folder / PATH, b"", threading.Lock()
     with contextlib.suppress(OSError):
-        found = os.getxattr(path, ATTRIBUTE)
+        path.parent.mkdir(exist_ok=True)
+        found = path.read_bytes()
 
     def write(data: bytes) -> None:
-        with contextlib.suppress(OSError):
-            os.setxattr(path, ATTRIBUTE, data)
+        """In place, so that it works on a full disk, and a loss of power leaves no empty file."""
+        with contextlib.suppress(OSError), open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.write(data.ljust(os.fstat(file.fileno()).st_size))
         saving.release()
 
     def save(data: bytes) -> None:

@@ -14,6 +14,7 @@ from elastic_cp.protocol.core.tasks import beside
 from elastic_cp.protocol.epochs.view import Recover, View
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import current, existing
+from elastic_cp.tensor.audit.findings import FailedCheck
 
 
 class Changing:
@@ -43,7 +44,7 @@ class Changing:
             if dataset is self.claimed:
                 await writer.write(partial(claims.confirmed, writer, dataset.name, changed))
             else:
-                await claims.await_third_copies(view, self.claimed.claim_folder)
+                await claims.await_third_copies(view, self.claimed)
                 await claims.commit(view, self.claimed, dataset, changed)
         if not writer.record.ended:
             if dataset.erased_in:
@@ -56,7 +57,11 @@ class Changing:
         begun = view.writer.record.changed or Changed(job=view.epoch.job, version=0)
         begun = replace(begun, version=claimed.version, rows=claimed.rows, dry_run=change.dry_run)
         if await self._intent.needs_a_version():
-            return await next_version.write(self._intent, begun, defers=defers)
+            try:
+                return await next_version.write(self._intent, begun, defers=defers)
+            except FailedCheck:
+                await claims.give_up(view, claimed)
+                raise
         if change.reopens and claimed.is_unconfirmed:
             version = claimed.version + 1
             return NextVersion(replace(claimed, reopened_in=version), replace(begun, version=version))

@@ -1,6 +1,8 @@
 """One change of a dataset at a time, in the order of submission. `core/datasets.py` has the rules."""
 
 import asyncio
+import secrets
+from collections.abc import Collection
 from datetime import timedelta
 from functools import partial
 
@@ -12,10 +14,13 @@ from elastic_cp.protocol.core import label_files
 from elastic_cp.protocol.core.backup_folders import REMOVES_ROWS
 from elastic_cp.protocol.core.datasets import Change, Changed, DatasetRecord
 from elastic_cp.protocol.core.records import JobRecord, State
+from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import first, now
 from elastic_cp.protocol.epochs.durability import NewFiles
 from elastic_cp.protocol.epochs.view import QUEUE_PHASE, Cluster, JobWriter, Recover, Superseded, View
+from elastic_cp.protocol.storage.inventory import Inventory
 from elastic_cp.protocol.storage.messages import AwaitCopies
+from elastic_cp.tensor.stored.erasures import SALT_BYTES
 
 LOOK_EVERY_S = 0.25
 QUEUE_STALLS_AFTER_S = 3.0
@@ -79,6 +84,7 @@ async def claim(view: View, name: str) -> DatasetRecord:
     if earlier:
         await later_versions.require_none(view, earlier)
     may_follow = {view.epoch.job, earlier and earlier.claimed_by and earlier.claimed_by.job}
+    salt = secrets.token_bytes(SALT_BYTES)  # A new dataset's, so that all epochs write with the same.
 
     def change(dataset: DatasetRecord) -> DatasetRecord:
         holder = dataset.claimed_by
@@ -88,7 +94,7 @@ async def claim(view: View, name: str) -> DatasetRecord:
             raise InputError(f"dataset {name} is unchanged, since the one that was meant has been deleted")
         if holder and holder.job not in may_follow:  # Another job has claimed it since that look.
             raise Recover
-        claimed = dataset.claimed(view.epoch)
+        claimed = replace(dataset.claimed(view.epoch), salt=dataset.salt or salt)
         return (
             claimed if view.spec.inputs else replace(claimed, claim_token=claimed.claim_token + REMOVES_ROWS)
         )
@@ -96,7 +102,29 @@ async def claim(view: View, name: str) -> DatasetRecord:
     return await view.cluster.registry.update_dataset(name, change)
 
 
-async def await_third_copies(view: View, folder: str) -> None:
+async def give_up(view: View, claimed: DatasetRecord) -> None:
+    """Ends the claim, so that the next epoch uses nothing that was written so far."""
+    await view.cluster.registry.update_dataset(
+        claimed.name,
+        lambda old: replace(old, claimed_by=None) if old.claim_folder == claimed.claim_folder else old,
+    )
+
+
+async def found_again(view: View, files: Collection[Named]) -> dict[str, Named]:
+    """An earlier epoch's new files, by name, with the nodes of this one that have synced them."""
+    found = await view.find([own.name for own in files], view.members) if files else Inventory({})
+    if not all(found.of(own.name) and own.name not in found.unreadable for own in files):
+        raise Recover("a new file was lost")
+    view.inventory.holders.update({own.name: found.of(own.name) for own in files})
+    return {
+        own.name: replace(
+            own, stored=replace(own.stored, holders=tuple(node.id for node in found.of(own.name)))
+        )
+        for own in files
+    }
+
+
+async def await_third_copies(view: View, claimed: DatasetRecord) -> None:
     """Once half of the nodes have theirs, the rest get as long again. The repair makes any that lack then."""
     began, answered, addresses = now(), dict[int, list[str] | None](), [node.address for node in view.workers]
 
@@ -105,7 +133,7 @@ async def await_third_copies(view: View, folder: str) -> None:
             await asyncio.sleep(LOOK_EVERY_S)
         await asyncio.sleep(min(max(LAGGING_COPIES_S, now() - began), began + SPARE_COPIES_S - now()))
 
-    await first(view.down.enter_all(addresses, AwaitCopies((folder,)), answered), lose_patience())
+    await first(view.down.enter_all(addresses, AwaitCopies(claimed.open_folders), answered), lose_patience())
 
 
 async def commit(
@@ -126,7 +154,7 @@ async def commit(
     new = replace(new.with_holders(saved.with_more_holders()), retired=new.retired)
 
     def change(dataset: DatasetRecord) -> DatasetRecord:
-        if (dataset.claim_folder, dataset.claimed_by) != (claimed.claim_folder, view.epoch):
+        if (dataset.claim_folder, dataset.claimed_by) != (claimed.claim_folder, claimed.claimed_by):
             raise Recover
         if not saved.are_saved():
             raise Recover

@@ -117,7 +117,8 @@ class HeadStart:
 
     async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
         reply = await self._rewriting.rewrite(request)
-        self._written[request.block].set_result((request, reply))
+        if not request.part:
+            self._written[request.block].set_result((request, reply))
         return reply
 
     async def open_ahead(self, request: OpenAhead) -> None:

@@ -38,10 +38,15 @@ class Rewritten(msgspec.Struct, frozen=True):
     lost_files: list[TileFile] = []
     lists: dict[str, Named | None] = {}
     """For some of `cancelled`, what `SaveCancelled` would answer."""
+    is_earlier: bool = False
+    """An earlier epoch has begun it. Its files are saved, but their holders may have been lost since."""
 
 
 class Rewrite(Request[Rewritten], frozen=True):
-    """Answered once the new files are saved. They have the block's rows, if the plan has pieces."""
+    """Answered once the new files are saved. They have the block's rows, if the plan has pieces.
+
+    The work outlasts the epoch. A later one that asks the same gets its outcome.
+    """
 
     epoch: Epoch
     block: int
@@ -55,11 +60,28 @@ class Rewrite(Request[Rewritten], frozen=True):
     lost: tuple[LocatedTiles, ...] = ()
     """The hashes against which the new rows are held."""
     replaced_lost: tuple[LocatedTiles, ...] = ()
+    reading: int = 0
+    open_folders: tuple[str, ...] = ()
+    """Those of the job's claims, in which nothing has been removed."""
+    part: int = 0
+    """From 1, if it has only some of the range's weeks."""
     defers: bool = False
     """It is answered before its files are saved, as in `storage/late_saves.py`.
 
     They then include the lists of cancelled rows of the files that lie within the range.
     """
+
+
+class Pace(msgspec.Struct, array_like=True):
+    share: float = 0.0
+    seconds: float = 0.0
+    """That this share of a range's writing has taken."""
+
+
+class GetWritePace(Request[Pace], frozen=True):
+    """Of the node's range that is furthest behind."""
+
+    epoch: Epoch
 
 
 class GetCancelled(Request[Cancelled], frozen=True):

@@ -1,7 +1,6 @@
 """Writes a dataset's next version: its files of tiles, its record and its notes. Nothing is committed yet."""
 
 import itertools
-import secrets
 from collections import Counter
 from collections.abc import Sequence
 from datetime import date
@@ -27,7 +26,7 @@ from elastic_cp.tensor.days.counts import last_usual_day
 from elastic_cp.tensor.labelling import filtered_users
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.source import Numerals, Schema, Seen
-from elastic_cp.tensor.stored import erasures, schemas, unstored
+from elastic_cp.tensor.stored import schemas, unstored
 from elastic_cp.tensor.stored.columns import stored_form
 from elastic_cp.tensor.stored.contests import Outcome
 from elastic_cp.tensor.stored.range_rewrite import Counts, Plan
@@ -138,7 +137,7 @@ def _plan(
         file_order.ranks(files) if columns.key else None,
         day_of(before) if before else None,
         notes.erased,
-        dataset.salt or secrets.token_bytes(erasures.SALT_BYTES),
+        dataset.salt,
         again := files_read_again.weeks_to_store(dataset, known.values(), notes.added),
         today=today,
         undated_days=files_read_again.undated_days(again, notes.added),

@@ -6,6 +6,8 @@ It first writes that version, as any add does. It then fits it, as a rule in the
 - The job saves no version before its record says that the add is confirmed.
 - Only the coordinator that wrote the version can commit it. If that fails, or another coordinator finds a pin
   without a commit, the job begins again. So whatever a confirmed job has loaded is of the committed version.
+- If a node is lost, the commit goes on with the next epoch's nodes, provided that they have every new file.
+- A job that begins again finds the ranges that the nodes have written, and writes only the others.
 """
 
 import asyncio
@@ -20,7 +22,7 @@ from elastic_cp.protocol.core.datasets import Changed, DatasetRecord
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, Spec
 from elastic_cp.protocol.core.stored import Stored
-from elastic_cp.protocol.core.tasks import first
+from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.epochs.uncommitted import Uncommitted
 from elastic_cp.protocol.epochs.view import JobWriter, Recover, Superseded, View
 from elastic_cp.protocol.load import open_steps
@@ -35,16 +37,24 @@ class Refresh:
     def __init__(self, writer: JobWriter) -> None:
         self._writer = writer
         self._written: asyncio.Future[tuple[View, DatasetRecord, DatasetRecord, Changed]] = asyncio.Future()
+        self._view: View
+        """That of the latest epoch."""
+        self._opened = Signal()
 
     @property
     def is_adding(self) -> bool:
         record = self._writer.record
         return bool(record.spec and record.spec.add and not (record.is_added or self._writer.uncommitted))
 
-    async def take_over(self) -> None:
-        """An earlier coordinator may have left a fit of a version that it had yet to commit."""
+    async def take_over(self, view: View) -> None:
+        """An earlier coordinator or epoch may have left a fit of a version that it had yet to commit."""
+        self._view = view
+        self._opened.notify()
         if self.is_adding and self._writer.record.pin:
             await self._begin_again("its coordinator was lost")
+        own, is_alive = self._writer.uncommitted, view.cluster.members.is_alive
+        if own and not all(is_alive(node) for nodes in own.unsaved.values() for node in nodes):
+            await own.saved.wait()
 
     async def add(self, view: View, changing: Changing, fit: Spec) -> Inputs:
         """Writes the next version, and returns its fit's inputs. They are yet to be fixed and located."""
@@ -73,34 +83,49 @@ class Refresh:
     async def commit_beside(self) -> None:
         """Runs beside all of the job's epochs, and never returns."""
         view, claimed, dataset, changed = await self._written
-        members = view.cluster.members
 
         async def until_one_is_lost() -> None:
+            members = view.cluster.members
             await members.changed.until(lambda: not all(map(members.is_alive, view.members)))
-            raise Recover("a node was lost")
 
-        try:
-            await first(self._commit(view, claimed, dataset, changed), until_one_is_lost())
-        except (Recover, Refused) as error:
-            await self._begin_again(str(error) or "its claim or its copies were lost")
+        while self._writer.uncommitted:
+            try:
+                await first(self._commit(view, claimed, dataset, changed), until_one_is_lost())
+            except (Recover, Refused) as error:
+                if all(map(view.cluster.members.is_alive, view.members)):
+                    await self._begin_again(str(error) or "its claim or its copies were lost")
+            if self._writer.uncommitted:
+                await self._opened.until(lambda: self._view is not view)  # noqa: B023
+                view = self._view
         await asyncio.Future()
 
     async def _commit(self, view: View, claimed: DatasetRecord, new: DatasetRecord, changed: Changed) -> None:
         own, saved = self._writer.uncommitted, dict[str, Stored]()
-        assert own is not None
-        writers = (node for nodes in own.unsaved.values() for node in nodes)
-        for files in (await view.each(writers, lambda _: AwaitSaves(view.epoch))).values():
+        assert own is not None and claimed.claimed_by is not None
+        writers, awaiting = (
+            {node for nodes in own.unsaved.values() for node in nodes},
+            AwaitSaves(claimed.claimed_by),
+        )
+        for files in (
+            await view.each(filter(writers.__contains__, view.members), lambda _: awaiting)
+        ).values():
             saved |= files
+        if view.epoch != claimed.claimed_by:
+            new_files = [file for file in new.current_files() if file.name.startswith(claimed.open_folders)]
+            saved = {name: file.stored for name, file in (await claims.found_again(view, new_files)).items()}
         assert saved.keys() >= own.unsaved.keys()
         own.saved.set()
-        await claims.await_third_copies(view, claimed.claim_folder)
+        await claims.await_third_copies(view, claimed)
         await claims.commit(view, claimed, new.with_holders(saved), changed, own.loaded)
         self._writer.uncommitted = None
         own.confirmed.set()
 
     async def _begin_again(self, why: str) -> Never:
+        """The job stays under way, or the nodes would let go of what they have written."""
         text = f"beginning again, since {why} before the add was confirmed"
         await self._writer.write(
-            lambda record: self._writer.noted(replace(record.restarted(), pin=None), text, failure=True)
+            lambda record: self._writer.noted(
+                replace(record.restarted(), pin=None, state="loading"), text, failure=True
+            )
         )
         raise Superseded

@@ -7,20 +7,22 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.lost_files import RangeFiles
 from elastic_cp.protocol.core import stored_format
 from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.stored import Named, Stored
-from elastic_cp.protocol.core.tasks import abandon, both, every
+from elastic_cp.protocol.core.tasks import abandon, both, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.handouts import received
+from elastic_cp.protocol.epochs.messages import Drafted
 from elastic_cp.protocol.epochs.session import Session
-from elastic_cp.protocol.load.drafts import Drafts
-from elastic_cp.protocol.windows import progress
+from elastic_cp.protocol.load.drafts import Drafts, Write
+from elastic_cp.protocol.storage.late_saves import AwaitSaves
 from elastic_cp.protocol.windows.parts import PORTION_ROWS, Cancelled, LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.scatter.receipts import Receipts
@@ -41,6 +43,7 @@ class Rewriting:
     def __init__(self, session: Session, parts: Parts, drafts: Drafts) -> None:
         self._session, self._parts, self._drafts = session, parts, drafts
         self._cancelled: dict[str, list[Array]] = defaultdict(list)
+        session.store.late.follow(session.epoch.job, session.opened.replica_holders, session.opened.copies)
 
     @property
     def _held_bytes(self) -> int:
@@ -95,9 +98,50 @@ class Rewriting:
 
     async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
         plan = await received(self._session, request.plan, Plan)
-        compute, numbers = self._session.threads.compute, itertools.count()
-        # Its tiles are let go as they are written, so a later epoch must not find it.
-        draft = self._drafts.by_block.pop(request.block) if plan.form.pieces else None
+        own = self._begun(request, plan)
+        try:
+            reply, cancelled = await self._session.scope.outcome(own.task)
+            if is_earlier := own.epoch != request.epoch:
+                await self._session.store.late.await_saves(AwaitSaves(own.epoch))
+        except Refused:
+            self._drafts.drop_writes(lambda _, other: other is not own)
+            raise
+        for name, rows in cancelled.items():
+            self._cancelled[name].append(rows)
+        return replace(reply, is_earlier=is_earlier)
+
+    def _begun(self, request: m.Rewrite, plan: Plan) -> Write:
+        """The draft's tiles are let go as they are written, so no other order can be carried out with it."""
+        drafts, block, key = self._drafts, request.block, (request.block, request.part)
+        met = request.replaced, request.others, request.tombstoned, request.lost, request.replaced_lost
+        order = [[file.name for own in files for file in own.tiles.named()] for files in met]
+        drafts.drop_writes(
+            lambda at, own: (
+                (own.plan == request.plan.checksum and own.folder in request.open_folders)
+                and (at != key or own.order == order)
+            )
+        )
+        if key not in drafts.writes:
+            if plan.form.pieces and block not in drafts.by_block:
+                raise Refused("stale", f"the rows of range {block} must be sent again")
+            draft = drafts.by_block.pop(block, None)
+            receipts = {} if request.part else {block: draft.receipts if draft else Receipts.none(0)}
+            begun, pace = Drafted(request.reading, plan.form.grid, receipts), m.Pace()
+            task = asyncio.create_task(self._write(request, plan, draft, pace))
+            drafts.writes[key] = Write(
+                begun, request.epoch, request.folder, request.plan.checksum, order, task, pace
+            )
+        return drafts.writes[key]
+
+    async def get_pace(self, _: m.GetWritePace) -> m.Pace:
+        return min((own.pace for own in self._drafts.writes.values()), key=astuple, default=m.Pace())
+
+    async def _write(
+        self, request: m.Rewrite, plan: Plan, draft: Draft | None, pace: m.Pace
+    ) -> tuple[m.Rewritten, dict[str, Array]]:
+        """With the rows that it has cancelled, by file. It must need nothing that ends with the epoch."""
+        compute, numbers, began = self._session.threads.compute, itertools.count(), now()
+        part = f"{request.part}-" if request.part else ""
         new = await compute(partial(_rows_of, draft)) if draft else None
         days = plan.days_to_match(new) if new else None
         located = [*request.replaced, *(own for own in request.others if _has_any(own.tiles, days))]
@@ -149,7 +193,7 @@ class Rewriting:
 
         async def save(own: Ended) -> TileFile:
             name, written = (
-                f"{request.folder}/{week_of(own.first_day)}-{request.block}-{next(numbers)}",
+                f"{request.folder}/{week_of(own.first_day)}-{request.block}-{part}{next(numbers)}",
                 own.written,
             )
             with span("save tiles", bytes=len(written.data)):
@@ -176,10 +220,13 @@ class Rewriting:
             ):
                 while low < stop:
                     high = await compute(partial(rewriter.reach, stop))
-                    progress.note_step(self._session, ends, (low, high))
                     await advance(low, high)
                     await save_all(partial(rewriter.ended, high, is_last=high == ends[1]))
-                    low = high
+                    low, pace.share, pace.seconds = (
+                        high,
+                        (high - ends[0]) / (ends[1] - ends[0]),
+                        now() - began,
+                    )
             saved += await saving
         finally:
             abandon(saving)
@@ -187,17 +234,19 @@ class Rewriting:
         cancelled |= {located[at].file.name: rows for at, rows in rewriter.cancelled().items()}
         (by_day := Counter(counts.rows_by_day)).subtract(tombstoned)
         counts = replace(counts, rows_by_day=dict(by_day), erased=counts.erased + tombstoned.total())
-        for name, (own, _) in cancelled.items():
-            self._cancelled[name].append(own)
         by_file = {name: count for name, (_, count) in cancelled.items()}
         receipts = draft.receipts if draft else Receipts.none(0)
         lost_files = await lost.finish(ends, plan, await self._erased(plan) if request.replaced_lost else {})
         lists: dict[str, Named | None] = {}
         for at, (met, file) in enumerate(zip(located, files, strict=True) if request.defers else ()):
             if (name := met.file.name) in cancelled and ends[0] <= met.tiles.low < met.tiles.high <= ends[1]:
-                path, parts = f"{request.folder}/cancelled-{request.block}-{at}", self._cancelled[name]
-                lists[name] = await self._save_list(path, met.tiles, [file.cancelled, *parts], defers=True)
-        return m.Rewritten(saved, by_file, counts, receipts.rows, receipts.unsent, lost_files, lists)
+                path, parts = (
+                    f"{request.folder}/cancelled-{request.block}-{at}",
+                    [cancelled[name][0], file.cancelled],
+                )
+                lists[name] = await self._save_list(path, met.tiles, parts, defers=True)
+        reply = m.Rewritten(saved, by_file, counts, receipts.rows, receipts.unsent, lost_files, lists)
+        return reply, {name: rows for name, (rows, _) in cancelled.items()}
 
     async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
         return await self._session.threads.compute(
@@ -229,9 +278,9 @@ class Rewriting:
     async def _save(self, name: str, data: Array, *, defers: bool) -> Stored:
         """If it `defers`, it waits for the disks only while the node's unsaved files take too much memory."""
         session, store = self._session, self._session.store
-        save = partial(store.save_bytes, name, data, session.opened.replica_holders, session.opened.copies)
+        save = partial(store.save_bytes, name, data)
         if not defers:
-            return await save(session.scope)
+            return await store.late.save(session.epoch.job, save)
         checksum = await session.threads.quick(lambda: stored_format.checksum(data))
         await store.late.begin(session.epoch, name, data, partial(save, checksum=checksum), self._held_bytes)
         return Stored(checksum, len(data), (session.host.me.id,))

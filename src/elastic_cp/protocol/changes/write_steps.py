@@ -1,19 +1,20 @@
 """The coordinator's side of writing a dataset's next files."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import compaction, lost_files
+from elastic_cp.protocol.changes import claims, compaction, lost_files, write_pace
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.removal import dropped_days, erase_steps
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.stored import Named
+from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs.handouts import hand_out
-from elastic_cp.protocol.epochs.view import View
-from elastic_cp.protocol.windows import progress, ranges
+from elastic_cp.protocol.epochs.view import Recover, View
+from elastic_cp.protocol.windows import ranges
 from elastic_cp.tensor.audit.findings import require_equal
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import last_usual_day
@@ -68,16 +69,22 @@ async def write(
     )
     handout = await hand_out(view, view.blocks, plan)
     requests = [
-        m.Rewrite(epoch, block, handout, folder, *own, defers=defers)
+        m.Rewrite(epoch, block, handout, folder, *own, view.reading, dataset.open_folders, defers=defers)
         for block, own in enumerate(zip(*sources, strict=True))
     ]
-    replies = await progress.showing(
-        view, view.blocks, view.calls(list(zip(view.blocks, requests, strict=True)))
+    calls = (
+        list(zip(view.blocks, requests, strict=True))
+        if plan.form.pieces
+        else write_pace.spread(view, requests)
     )
+    replies = await first(view.calls(calls), write_pace.follow(view, calls, can_spread=not plan.form.pieces))
+    replies = await _with_present_holders(view, dataset, replies)
     if plan.form.pieces:
         erase_steps.refuse_respelled(dataset, [reply.counts for reply in replies])
     files = [
-        *await _with_cancelled(view, folder, kept, replies, defers),
+        *await _with_cancelled(
+            view, folder, kept, zip((node for node, _ in calls), replies, strict=True), defers
+        ),
         *(f for r in replies for f in r.files),
     ]
     if defers:  # No listing shows them yet.
@@ -88,12 +95,40 @@ async def write(
     return files, lost_files.Written(hashes, forgotten), replies
 
 
+async def _with_present_holders(
+    view: View, dataset: DatasetRecord, replies: list[m.Rewritten]
+) -> list[m.Rewritten]:
+    def named(reply: m.Rewritten) -> Iterable[Named]:
+        return filter(None, [*(own.file for own in (*reply.files, *reply.lost_files)), *reply.lists.values()])
+
+    def anew(reply: m.Rewritten) -> m.Rewritten:
+        files, lost = (
+            [replace(own, file=found[own.file.name]) for own in each]
+            for each in (reply.files, reply.lost_files)
+        )
+        lists = {name: own and found[own.name] for name, own in reply.lists.items()}
+        return replace(reply, files=files, lost_files=lost, lists=lists)
+
+    try:
+        found = await claims.found_again(
+            view, [file for own in replies if own.is_earlier for file in named(own)]
+        )
+    except Recover:
+        await claims.give_up(view, dataset)
+        raise
+    return [anew(own) if own.is_earlier else own for own in replies]
+
+
 async def _with_cancelled(
-    view: View, folder: str, kept: Sequence[TileFile], replies: Sequence[m.Rewritten], defers: bool
+    view: View,
+    folder: str,
+    kept: Sequence[TileFile],
+    replies: Iterable[tuple[Member, m.Rewritten]],
+    defers: bool,
 ) -> list[TileFile]:
     """The files that still have rows, each with its new list of those that are cancelled."""
     cancelling, uncounted, lists = defaultdict(list), Counter[str](), dict[str, Named | None]()
-    for node, reply in zip(view.blocks, replies, strict=True):
+    for node, reply in replies:
         uncounted.update(reply.cancelled)
         lists |= reply.lists
         for name in reply.cancelled.keys() - reply.lists.keys():

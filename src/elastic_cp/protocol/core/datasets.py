@@ -3,7 +3,8 @@
 Rules:
 - Every change is a job. Each of its epochs first takes the next claim, and saves files only in that claim's
   folder. One swap then makes them the next version, if the claim still stands. So a file that the record
-  does not name may be deleted as soon as its claim has ended.
+  does not name may be deleted as soon as its claim has ended. One job's claims all end with its last, so
+  that a later epoch can commit what an earlier one has written.
 - A job that reads writes its pin first, and only then reads the version that it uses. A file that a change
   replaces is retired, and stays in the record until no unfinished job has pinned a version that has it.
 - Versions and claims never go back, even when a name is deleted and used again. The ledger itself can, so
@@ -31,6 +32,8 @@ from elastic_cp.tensor.stored.unstored import Unstored
 
 PREFIX = "dataset:"
 ID_PREFIX = backup_folders.ID_PREFIX
+MOST_OPEN_FOLDERS = 32
+"""After so many epochs a change writes everything anew, and what it had written is removed."""
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
@@ -284,6 +287,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     claim_token: str = ""
     claimed_by: Epoch | None = None
     """None once the claim has ended."""
+    earlier_folders: tuple[str, ...] = ()
+    """Those of the claims that the same job took just before."""
     changes: tuple[Changed, ...] = ()
     """The latest, by which a job learns that an earlier epoch's commit has landed."""
     scrubbed_at: float | None = None
@@ -353,6 +358,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return f"{self.id}/{self.claim:010d}{self.claim_token}"
 
     @property
+    def open_folders(self) -> tuple[str, ...]:
+        """Nothing may be removed from these."""
+        return (*self.earlier_folders, self.claim_folder) if self.claimed_by else ()
+
+    @property
     def ended_claims(self) -> int:
         """Those up to this one have ended."""
         return self.claim - (self.claimed_by is not None)
@@ -373,7 +383,13 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
         return number.isdecimal() and int(number) > self.claim
 
     def claimed(self, epoch: Epoch) -> "DatasetRecord":
-        return replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
+        goes_on = (
+            self.claimed_by
+            and self.claimed_by.job == epoch.job
+            and len(self.open_folders) < MOST_OPEN_FOLDERS
+        )
+        new = replace(self, claim=self.claim + 1, claim_token=f"-{secrets.token_hex(4)}", claimed_by=epoch)
+        return replace(new, earlier_folders=self.open_folders if goes_on else ())
 
     def note_files(self) -> list[Named]:
         return [*filter(None, [self.notes, self.lists, self.outages, self.addendum, self.sample])]

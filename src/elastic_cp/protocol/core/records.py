@@ -377,6 +377,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """How often it has begun again. Each run lists the inputs anew."""
     restarts: int = 0
     """Those of them that a user has asked for."""
+    rewrites: int = 0
+    """How often an input file may have been written to while it was read."""
     rereads: int = 0
     """How often a load has begun again, since a file may have been written to while it was read."""
     epoch: int = 0

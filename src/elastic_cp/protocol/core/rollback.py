@@ -1,8 +1,26 @@
 """What the ledger records of having gone back, and of the operator's consent to that."""
 
 import msgspec
+from msgspec.structs import replace
 
-REMEMBERED_CONSENTS = 64
+REMEMBERED_CONSENTS, REMEMBERED_TERMS = 64, 32
+
+
+class Sight(msgspec.Struct, frozen=True, array_like=True):
+    """The lease, as it once stood. Revisions and terms can be reached again, but an incarnation cannot."""
+
+    revision: int = 0
+    term: int = 0
+    incarnation: str = ""
+
+    def follows(self, earlier: "Sight") -> bool:
+        """False if `earlier` cannot be of its past."""
+        is_other = self.term == earlier.term and self.incarnation != earlier.incarnation
+        return (
+            self.revision >= earlier.revision
+            and self.term >= earlier.term
+            and not (earlier.term and is_other)
+        )
 
 
 class Accepted(msgspec.Struct, frozen=True):
@@ -24,6 +42,19 @@ class Rollback(msgspec.Struct, frozen=True):
     consents: tuple[str, ...] = ()
     state: Accepted | None = None
     """At the latest of them."""
+    replaced: dict[int, Sight] = {}
+    """For the latest terms, the lease that each has replaced."""
+
+    def lacks(self, seen: Sight) -> bool:
+        """Whether the term that came after it began from a lease that knew nothing of it."""
+        return any(
+            own.term <= seen.term < term and not own.follows(seen) for term, own in self.replaced.items()
+        )
+
+    def with_term(self, term: int, replaced: Sight) -> "Rollback":
+        return replace(
+            self, replaced=dict(sorted((self.replaced | {term: replaced}).items())[-REMEMBERED_TERMS:])
+        )
 
     @property
     def reason(self) -> str:
@@ -36,9 +67,9 @@ class Rollback(msgspec.Struct, frozen=True):
         """`before` is this record as it was while the ledger was whole."""
         if self.lost or not set(self.consents) <= set(before.consents):
             return self
-        return Rollback(lost, self.consents)
+        return replace(self, lost=lost, state=None)
 
     def accepted(self, token: str, state: Accepted | None = None) -> "Rollback":
         if token in self.consents:
             return self
-        return Rollback("", (*self.consents, token)[-REMEMBERED_CONSENTS:], state)
+        return replace(self, lost="", consents=(*self.consents, token)[-REMEMBERED_CONSENTS:], state=state)

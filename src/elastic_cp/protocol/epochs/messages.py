@@ -80,6 +80,8 @@ class Opened(msgspec.Struct, frozen=True):
     could_not_spill: bool = False
     periods: dict[int, PeriodState] = {}
     """By block."""
+    add_drafts: Drafted | None = None
+    """Of a refresh whose fit has begun."""
 
 
 class Open(Request[Opened], frozen=True):

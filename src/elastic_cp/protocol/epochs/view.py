@@ -409,10 +409,17 @@ class View:
         """The job has said that it is loaded, or is about to. Versions then wait for their third copies."""
         self.short_version = 0
         """The latest that was let through without them."""
+        self.add_reading = 0
+        """A checksum of an add's plan, so that a refresh which begins again finds its rows."""
         self.silent_disks: list[str] = []
         """The machines whose disks hold up a listing."""
         self._said: set[str] = set()
         self._under_way: dict[object, Sequence[tuple[Member, Request[Any]]]] = {}
+
+    @property
+    def reading(self) -> int:
+        """Rows of two readings must not meet in a block."""
+        return self.add_reading if self.spec.change else self.writer.record.reading
 
     @property
     def obstacle(self) -> str | None:

@@ -12,7 +12,7 @@ from elastic_cp.protocol.changes.refresh import Refresh
 from elastic_cp.protocol.changes.verdicts import late_options
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.core.records import Inputs, State
-from elastic_cp.protocol.core.tasks import beside, now
+from elastic_cp.protocol.core.tasks import beside, first, now
 from elastic_cp.protocol.epochs import durability, job_lists
 from elastic_cp.protocol.epochs.allocation import ROWS_A_NODE
 from elastic_cp.protocol.epochs.stragglers import HANDING_OVER_S
@@ -87,7 +87,7 @@ class Attempt:
         await self._let_the_lead_go()
         await self.view.open()
         await job_lists.load(self.view)
-        await self._refresh.take_over()
+        await self._refresh.take_over(self.view)
         self._spec = self.view.spec
         if self._refresh.is_adding and self._spec.add:
             self.view.spec = self._spec.add
@@ -103,8 +103,9 @@ class Attempt:
             await late_options.refuse_of_fit(self.view, self.inputs)
 
     async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
+        await first(self.view.cluster.last_copies.give_way(), self._show_the_wait())
         try:
-            await self._work(earned, on_running)
+            await first(self._work(earned, on_running), self._leave_for_last_copies())
         except Refused:
             await self._let_the_lead_go()  # Its own nodes have stopped work for that.
             raise
@@ -114,6 +115,13 @@ class Attempt:
             await job_lists.fix_inputs(self.view, self._unfixed)
             self._unfixed = None
 
+    async def _show_the_wait(self) -> None:
+        self.view.obstacle = await self.view.cluster.last_copies.until_lasting()
+        await asyncio.Future()
+
+    async def _leave_for_last_copies(self) -> None:
+        raise Recover(await self.view.cluster.last_copies.until_lasting())
+
     async def _let_the_lead_go(self) -> None:
         if (left_s := self.view.cluster.members.speeds.leader_slow_at + HANDING_OVER_S - now()) > 0:
             await asyncio.sleep(left_s)
@@ -121,7 +129,6 @@ class Attempt:
     async def _work(self, earned: State | None, on_running: Callable[[], None]) -> None:
         view, writer = self.view, self._writer
         await writer.note_zones(view.topology.only_zone)
-        await view.cluster.last_copies.give_way()
         if self._changing:
             async with self._past_blind_machines():
                 if not self._spec.add:

@@ -74,7 +74,12 @@ class Coordinator:
         self._attempt: Attempt | None = None
         self._stalls = Stalls(self._writer)
         self._watch = Watch(self._stalls)
-        has_lost_nothing = record.state == "queued" or not record.epoch or self._is_handed_over(record)
+        is_new = (
+            record.state == "queued"
+            or not record.epoch
+            or (record.waited_in, record.term) == (record.epoch, cluster.term)
+        )
+        has_lost_nothing = is_new or self._is_handed_over(record)
         self._failure = None if has_lost_nothing else COORDINATOR_LOST
         """Why the last epoch ended, unless that was planned."""
         self._earned: dict[int, State | None] = (

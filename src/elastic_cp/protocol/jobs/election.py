@@ -27,7 +27,7 @@ from elastic_cp.protocol.core.pings import Vanished
 from elastic_cp.protocol.core.ports import Bookmark, LedgerUnavailable, Member, Network, Refused, Unreachable
 from elastic_cp.protocol.core.records import Lease
 from elastic_cp.protocol.core.registry import STALLED_AFTER_S, Registry
-from elastic_cp.protocol.core.tasks import first, first_found, now
+from elastic_cp.protocol.core.tasks import beside, first, first_found, now
 from elastic_cp.protocol.jobs.leader import Leader
 from elastic_cp.protocol.jobs.witness import A_RENEWAL, Witness
 from elastic_cp.protocol.nodes.heartbeat_sender import GRACE_S, Following
@@ -101,7 +101,9 @@ class Election:
                     await self._following.trouble.wait(calm_s)
             if won := await self._contest():
                 await self._witness.before_leading(won[1])
-                await self._lead(*won)
+                lease, revision, replaced = won
+                with beside(self._witness.note_term(lease.term, *replaced) if replaced else asyncio.sleep(0)):
+                    await self._lead(lease, revision)
 
     def _calm_for_s(self) -> float:
         """For how much longer this node leaves the ledger alone."""
@@ -114,8 +116,8 @@ class Election:
         patiences = WAIT_FOR_CALL * pulse.fit_to_lead + self._turn / 2
         return max(following.calm_for_s(), following.fit_at + patiences * pulse.patience_s - now())
 
-    async def _contest(self) -> tuple[Lease, int] | None:
-        """Returns the lease and its revision if this node has it, or None when another leads well."""
+    async def _contest(self) -> tuple[Lease, int, tuple[Lease | None, int] | None] | None:
+        """None when another leads well. Else its own lease and revision, and if known those before."""
         following, began = self._following, now()
         watched, watched_since, stagger_s, complaint = -1, began, 0.0, None
         while not self._calm_for_s():
@@ -125,13 +127,13 @@ class Election:
             due_in_s, followed = 0.0, following.lease
             try:
                 lease, revision = await self._look()
-                await self._witness.compare_with_disk(revision)
+                await self._witness.compare_with_disk()
             except LedgerUnavailable as error:
                 if complaint is None:
                     log.info("%s", complaint := str(error))
             else:
                 if lease is not None and lease.leader == self._me and lease.term > self._led_in:
-                    return lease, revision
+                    return lease, revision, None
                 if following.lease != followed:  # A leader has called meanwhile.
                     continue
                 following.follow(lease)
@@ -152,7 +154,7 @@ class Election:
                 if due_in_s <= 0:
                     mine = Lease(self._me, self._next_term(lease))
                     if claimed := await self._registry.claim_lease(mine, revision):
-                        return mine, claimed
+                        return mine, claimed, (lease, revision)
                     if now() - began < LOOK_EVERY_S:  # The winner can be followed at once.
                         continue
             await asyncio.sleep(self._pause_s(now() - began, due_in_s))
@@ -294,7 +296,7 @@ class Election:
                     self._following.follow(found)
                     return A_RENEWAL if revision < known else None
             leader.heard_from_ledger()
-            self._witness.remember(revision, leader.rollback)
+            self._witness.remember(lease, revision, leader.rollback)
             leader.root.renewal_due_at = now() + self._slack_s()
 
 

@@ -32,6 +32,10 @@ def why_move(view: View, slow_for_s: float) -> str | None:
         return f"{some(sorted({node.machine for node in leaving}))} is stopping"
     if not (slow := slow_workers(view)):
         return None
+    if view.spec.change and (
+        view.writer.phase == "save" or (view.writer.phase == "build" and view.writer.done is not None)
+    ):
+        return None  # `changes/write_pace.py` knows how much is left.
     machine = min(sorted({node.machine for node in slow}), key=members.slow.__getitem__)
     if can_reassign(view):
         return described(machine, members.slow[machine]) if _pays(view, machine, slow_for_s) else None

@@ -226,8 +226,7 @@ def _litter(
                 and f"{path}/{name}" not in files
             )
             continue
-        is_open = record.claimed_by is not None and path == record.claim_folder
-        if is_open or (record.has_yet_to_reach(path) and not record.is_purging):
+        if path in record.open_folders or (record.has_yet_to_reach(path) and not record.is_purging):
             continue
         if path in folders or path == f"{record.id}/{RECEIPTS}":  # Another receipt may be on its way.
             yield from (file for name in names if (file := f"{path}/{name}") not in files)

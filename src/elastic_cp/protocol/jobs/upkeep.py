@@ -147,8 +147,15 @@ class Upkeep:
         return self._members.settled() and self.repairs.is_due(record.id, self._occasion(record))
 
     async def _take_turn(self, record: Kept) -> None:
+        async def work() -> float:
+            again_s = math.inf
+            try:
+                return (again_s := await self._repair(record))
+            finally:  # After an interruption, jobs go on waiting for the next turn.
+                if again_s:
+                    self._cluster.last_copies.note_repaired(title(record))
+
         if self._is_due(record):  # Another may have begun it meanwhile.
-            work = functools.partial(self._repair, record)
             await self.repairs.turn(record.id, self._occasion(record), f"the repair of {title(record)}", work)
 
     async def scrub(self, kind: type[Kept]) -> None:
@@ -361,7 +368,6 @@ class Upkeep:
             if is_outdated():
                 return None
             has_tried = await self._make_copies(record, files, found, usable, sound)
-            self._cluster.last_copies.note_repaired(record.id)
             return (await count(), True) if has_tried else (found, has_mended)
 
         def has_lost_one() -> bool:
@@ -448,13 +454,15 @@ class Upkeep:
         sound: set[tuple[str, Member]],
     ) -> bool:
         """After a machine has vanished, the files with so many copies get another. False if none."""
-        if not self._is_pressed(record):
+        last = self._cluster.last_copies
+        if not (self._is_pressed(record) or last.are_in(title(record))):
             return False
         short = {name: file for name, file in files.items() if len(found.of(name)) == copies}
         if short and copies == 1 and isinstance(record, DatasetRecord) and self._is_in_a_hurry():
-            self._cluster.last_copies.note_found(record.id)
+            last.note_found(title(record))
         topology = Topology(usable, by_names=not self._is_in_a_hurry())
         await repair_plan.copy_once(self.down(), short, found, usable, topology, sound)
+        last.note_copied(title(record))
         return bool(short)
 
     async def _make_copies(

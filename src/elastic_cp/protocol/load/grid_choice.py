@@ -40,6 +40,8 @@ BUILT_WEIGHT = 0.2
 """What is left to do for a block that has all its rows, as a share of what a lost one needs."""
 FAR_WEIGHT = 1.5
 """What it adds to have a block's tiles sent from other machines, beside the repair of the lost copies."""
+HOMES_AT_HAND = 2 / 3
+"""With this share of the workers, a change cuts the ranges for all. Another cut would displace every file."""
 
 
 def resume(view: View, inputs: Inputs) -> Grid | None:
@@ -52,7 +54,7 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
     )
     # A block that was left behind is read again anyway, and would halve the speed of whoever took it.
     members = view.cluster.members
-    is_cut_anew = (members.slow or members.roster.leaving) and not view.spec.grid
+    is_cut_anew = (members.slow or members.roster.leaving) and not (view.spec.grid or view.spec.change)
     most = len(view.workers) if is_cut_anew else math.inf
     grid = max(
         (
@@ -66,7 +68,10 @@ def resume(view: View, inputs: Inputs) -> Grid | None:
     )
     if grid is not None:
         held = {block: list(nodes) for block, nodes in drafted[grid].items()}
-        place_again(view, grid, held, {})
+        if view.spec.change:
+            view.blocks = ranges.writers(view, view.workers, grid.blocks, held)
+        else:
+            place_again(view, grid, held, {})
         if _is_fine(view, inputs, grid):
             spread_the_lost(view, grid, left_to_do(view, grid), _tiles_of(inputs, grid))
         check_least_room(view, inputs, grid)
@@ -241,17 +246,28 @@ def place_ranges(
     """For a dataset with these files."""
     workers = block_placement.workers_to_cut_for(view) or view.workers
     spec, takers = view.spec, placement.unburdened(workers, view.cluster.host.me)
-    most = min(len(takers), len(ranges.all_homes(view)))
+    homes, drafted = len(ranges.all_homes(view)), shuffle_steps.drafted(view)
+    most = min(len(takers), homes)
     count = _block_count(view, most, rows)
     if spec.change:
         if spec.inputs:
             extent.require_room(spec.change, files, lost_files)
-        count = _block_count(view, extent.most_ranges(most, files), extent.rows_a_week(files, rows))
+        counts = [
+            _block_count(view, extent.most_ranges(nodes, files), extent.rows_a_week(files, rows))
+            for nodes in (homes if len(takers) >= homes * HOMES_AT_HAND else most, most)
+        ]
+        counts[:0] = () if spec.inputs else (begun.blocks for begun in drafted)
+        count = next((own for own in counts if not block_placement.has_no_room(view, own)), counts[-1])
     grid = range_grid(len(schema.modes), long_mode, math.prod(spec.grid) if spec.grid else count)
     block_placement.note_cut(view, workers, grid.blocks)
-    held = {block: list(nodes) for block, nodes in shuffle_steps.drafted(view)[grid].items()}
-    takers = takers if grid.blocks <= len(takers) else workers
-    view.blocks = placement.place_blocks(grid.blocks, takers, held, ranges.holders(view, files, grid.blocks))
+    held = {block: list(nodes) for block, nodes in drafted[grid].items()}
+    if spec.change:
+        view.blocks = ranges.writers(view, workers, grid.blocks, held)
+    else:
+        takers = takers if grid.blocks <= len(takers) else workers
+        view.blocks = placement.place_blocks(
+            grid.blocks, takers, held, ranges.holders(view, files, grid.blocks)
+        )
     return grid
 
 

@@ -41,6 +41,7 @@ class GetVocabularies(Request[dict[int, Labels]], frozen=True):
     """Those with which the node's drafts were begun."""
 
     epoch: Epoch
+    reading: int
 
 
 class Prepare(Request[list[tuple[Stretch, ...]]], frozen=True, dict=True):

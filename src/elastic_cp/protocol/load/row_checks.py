@@ -38,14 +38,16 @@ async def require_one_state(view: View, inputs: Inputs, grid: Grid) -> None:
         return
     request, earlier = m.FindRewritten(view.epoch), _earlier_receipts(view, grid)
     paths = sorted(filter(None, (await view.each(view.members, lambda _: request)).values()))
-    is_last = view.writer.record.rereads >= shuffle_steps.MOST_REREADS
+    is_last = view.writer.record.rewrites >= shuffle_steps.MOST_REREADS
     if paths or await rewrites.since(view, inputs, earlier, doubts=not is_last):
         if paths and is_last:
             raise InputError(f"{paths[0]}: the file keeps changing while it is read; fit a copy of it")
         name = paths[0] if paths else "a file"
         text = f"{name} may have been written to while it was read; reading the input again"
         await view.writer.write(
-            lambda record: view.writer.noted(replace(record, rereads=record.rereads + 1), text)
+            lambda old: view.writer.noted(
+                replace(old, rereads=old.rereads + 1, rewrites=old.rewrites + 1), text
+            )
         )
         raise Recover
 

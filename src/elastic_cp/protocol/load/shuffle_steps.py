@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.records import Inputs, Source
 from elastic_cp.protocol.core.tasks import both, every, first
 from elastic_cp.protocol.epochs import stragglers
+from elastic_cp.protocol.epochs.messages import Drafted
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.readers import readers
 from elastic_cp.protocol.load import messages as m
@@ -60,9 +61,7 @@ def drafted(view: View, of_keys: bool = False) -> dict[Grid, dict[int, dict[Memb
     found: dict[Grid, dict[int, dict[Member, Receipts]]] = defaultdict(lambda: defaultdict(dict))
     reports = [
         (drafts.grid, block, node, receipts)
-        for node, opened in view.opened.items()
-        for drafts in [opened.key_drafts if of_keys else opened.drafts]
-        if drafts and drafts.run == view.writer.record.reading
+        for node, drafts in _of_this_reading(view, of_keys)
         for block, receipts in drafts.receipts.items()
     ]
     for grid, block, node, receipts in sorted(
@@ -72,12 +71,21 @@ def drafted(view: View, of_keys: bool = False) -> dict[Grid, dict[int, dict[Memb
     return found
 
 
+def _of_this_reading(view: View, of_keys: bool = False) -> Iterator[tuple[Member, Drafted]]:
+    for node, opened in view.opened.items():
+        found = [opened.key_drafts] if of_keys else [opened.drafts, opened.add_drafts]
+        yield from ((node, own) for own in found if own and own.run == view.reading)
+
+
 def have_chunks(view: View) -> list[Member]:
     """The nodes that have kept any from earlier epochs."""
     return [
         node
         for node, own in view.opened.items()
-        if any(each and each.has_chunks for each in (own.drafts, own.key_drafts))
+        if any(
+            each and each.has_chunks
+            for each in (own.drafts, own.key_drafts, view.spec.change and own.add_drafts)
+        )
     ]
 
 
@@ -88,8 +96,12 @@ def expects_failures(view: View) -> bool:
 
 
 def _keeps_chunks(view: View, grid: Grid, rows: int) -> bool:
-    """Otherwise a lost block costs a whole reading, so failures could hold the load for ever."""
-    if not (have_chunks(view) if view.writer.record.layout else expects_failures(view)):
+    """Otherwise a lost block costs a whole reading, so failures could hold the load for ever.
+
+    An add between machines keeps them from the start. Within one host that would forgo the shared memory.
+    """
+    is_spread_add = view.spec.change and not placement.share_a_host(view.members)
+    if not (have_chunks(view) if view.writer.record.layout else is_spread_add or expects_failures(view)):
         return False
     least, chunks = needs.least_memory(rows, grid, view.spec.settings), KEPT_ROW_BYTES * rows // grid.blocks
     memory = replace(least, building=least.building + chunks)
@@ -98,13 +110,9 @@ def _keeps_chunks(view: View, grid: Grid, rows: int) -> bool:
 
 async def _earlier_vocabularies(view: View, grid: Grid) -> dict[int, Labels] | None:
     """Rows that travel without any suit all blocks."""
-    found = {
-        drafts.vocabulary_hash: node
-        for node, opened in view.opened.items()
-        if (drafts := opened.drafts) and (drafts.run, drafts.grid) == (view.writer.record.reading, grid)
-    }
+    found = {own.vocabulary_hash: node for node, own in _of_this_reading(view) if own.grid == grid}
     if len(found) == 1 and 0 not in found:
-        return await view.call(found.popitem()[1], m.GetVocabularies(view.epoch))
+        return await view.call(found.popitem()[1], m.GetVocabularies(view.epoch, view.reading))
     return {} if found else None
 
 
@@ -166,14 +174,14 @@ async def _complete(
     mesh = for_shuffles(view.cluster.members.known(), view.unburdened)
     prepare = m.Prepare(
         view.epoch,
-        view.writer.record.reading,
+        view.reading,
         form,
         spec.options,
         spec.settings.loss,
         stored_format.pack(({name: node.address for name, node in placed.items()}, mesh, key_holders)),
         max(opened.read_patience_s for opened in view.opened.values()),
         squeeze=not placement.share_a_host(view.members),
-        compares=view.writer.record.rereads >= MOST_REREADS,
+        compares=view.writer.record.rewrites >= MOST_REREADS,
         is_direct=form.rows >= ROWS_FOR_A_CONNECTION * len(view.members) ** 2
         and len(view.members) <= MOST_DIRECT_NODES,
         keeps_chunks=keeps,

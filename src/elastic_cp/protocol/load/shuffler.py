@@ -95,8 +95,8 @@ class Shuffler:
         self._has_plan.notify()
         return [each.stretches for each in self._drafts.kept]
 
-    async def get_vocabularies(self, _: m.GetVocabularies) -> dict[int, Labels]:
-        return self._drafts.vocabularies
+    async def get_vocabularies(self, request: m.GetVocabularies) -> dict[int, Labels]:
+        return self._drafts.vocabularies(request.reading)
 
     async def resend(self, request: m.Resend) -> None:
         _, courier = await self._state()

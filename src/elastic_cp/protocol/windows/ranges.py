@@ -4,12 +4,12 @@ import dataclasses
 import functools
 import heapq
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import homes
+from elastic_cp.protocol.core import homes, placement
 from elastic_cp.protocol.core.datasets import TileFile
 from elastic_cp.protocol.core.ports import Member
 from elastic_cp.protocol.core.stored import Named
@@ -109,13 +109,43 @@ def all_homes(view: View) -> list[Member]:
     return homes.in_order(known, known, view.cluster.host.me)
 
 
+def homes_of(view: View, count: int) -> list[Member]:
+    order = all_homes(view)
+    return [order[index * len(order) // count] for index in range(count)]
+
+
+def writers(
+    view: View, nodes: Sequence[Member], count: int, held: Mapping[int, Iterable[Member]]
+) -> list[Member]:
+    """Each range's node in a change: one that has `held` it in an earlier epoch, or else its home.
+
+    The others go to the least busy workers, and if possible to one that keeps the copies of their home.
+    """
+    home_of, workers = homes_of(view, count), set(nodes)
+    placed = {index: node for index in range(count) for node in held.get(index, ()) if node in workers}
+    load = Counter(placed.values())
+    for index, home in enumerate(home_of):
+        if index not in placed and home in workers and load[home] * len(workers) < count:
+            placed[index] = home
+            load[home] += 1
+    homeless = [index for index in range(count) if index not in placed]
+    mates = placement.replica_holders(view.cluster.members.known()) if homeless else {}
+    able, spread = set(placement.unburdened(nodes, view.cluster.host.me)), placement.spread(nodes)
+    by_load = sorted((load[node], node not in able, at, node) for at, node in enumerate(spread))
+    for index in homeless:
+        while by_load[0][0] < load[idlest := by_load[0][-1]]:
+            heapq.heapreplace(by_load, (load[idlest], *by_load[0][1:]))
+        near = (node for node in mates[home_of[index].id][:2] if node in able and load[node] == load[idlest])
+        placed[index] = node = next(near, idlest)
+        load[node] += 1
+    return [placed[index] for index in range(count)]
+
+
 def holders(view: View, files: Sequence[TileFile], count: int) -> dict[int, list[Member]]:
     """For each range, the nodes that have nearly as much of it as any. Its home, if that is one."""
     if len(order := all_homes(view)) != count:
         order = homes.in_order(view.workers, view.cluster.members.known(), view.cluster.host.me)
     found = {index: [order[index * len(order) // count]] for index in range(count)}
-    if view.spec.change:
-        return found
     size = group_size(files, count) if count > MOST_WEIGHED_RANGES else 1
     for first, own in zip(range(0, count, size), by_range(files, count, size), strict=True):
         indices, held = range(first, min(first + size, count)), Counter[Member]()

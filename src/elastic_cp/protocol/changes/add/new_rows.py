@@ -3,7 +3,9 @@
 from collections.abc import Sequence
 from functools import partial
 
+from msgspec.msgpack import encode
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.add import add_steps, file_checks, file_order
@@ -32,10 +34,14 @@ async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
     inputs = replace(inputs, schema=facts.with_precision(inputs.schema, by_minute=False))
     view.writer.enter("survey")
     await check_readers(view, inputs.sources)
+    sources = shuffle_steps.in_order(inputs)
+    plan = [own.file for own in sources], inputs.schema, view.spec.options, view.writer.record.rewrites
+    view.add_reading = await view.going_through(
+        sources, lambda: xxh3_64_intdigest(encode(plan, order="sorted"))
+    )
     resumed = grid_choice.resume(view, inputs)
     grid, vocabularies = (resumed, {}) if resumed else await add_steps.place(view, dataset, inputs)
     view.writer.enter("shuffle")
-    sources = shuffle_steps.in_order(inputs)
     packed = [own for own in sources if codec_of(own.file.path)]
     shuffle = partial(shuffle_steps.shuffle, view, inputs, grid, range(grid.blocks), vocabularies)
     digests, plain = await both(
