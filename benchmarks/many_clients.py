@@ -8,8 +8,8 @@ The cluster has three ledger hosts and some machines of one node, each on a loop
 `etcd`. A client is a process with its own name. Under `load` it submits, waits, exports and begins again, and
 asks the nth question 1/n as often as the first. `--kill` ends a machine a third into the run. In a `burst`
 all submit once at the same moment. `history` measures the load, writes the ids of
-deleted jobs into the ledger, or with `--kept` copies of a finished job's record, and measures the idle
-leader and the load again. With `--gateways` each client has a token. It sees private labels, so that the loss
+deleted jobs into the ledger, or with `--kept` copies of a finished job's record, and measures a start, a
+takeover, the idle leader and the load again. With `--gateways` each client has a token. It sees private labels, so that the loss
 can be worked out, unless the results are `--stripped`.
 """
 
@@ -240,6 +240,12 @@ def write_history(cluster: Cluster, machines: Machines, jobs: int, *, kept: bool
     print(
         json.dumps({"history": jobs, "kept": kept, "start_to_answer_s": round(time.monotonic() - began, 1)})
     )
+    eventually(lambda: all(node.condition == "up" for node in cluster.nodes()), 900)
+    print(json.dumps({"start_to_all_up_s": round(time.monotonic() - began, 1)}), flush=True)
+    began, leader = time.monotonic(), leader_of(cluster)
+    psutil.Process(leader.pid).kill()
+    QUESTIONS[0].submit(cluster, "first").wait(stall_timeout=600)
+    print(json.dumps({"takeover_to_answer_s": round(time.monotonic() - began, 1)}), flush=True)
 
 
 @contextlib.contextmanager

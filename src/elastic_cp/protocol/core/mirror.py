@@ -5,6 +5,7 @@ Rules:
 - So the copy is current for as long as the head is the one that it knows, and one read shows that.
 - The mirror's own transactions expect that head. Those that wait are sent as one, and only one is in flight.
 - Any other head voids the copy, which is then compared with the ledger key by key.
+- That can take long, so meanwhile single keys are read as they are needed, and transactions go on.
 
 See journal/the-leader-serves-the-clients.md.
 """
@@ -12,7 +13,7 @@ See journal/the-leader-serves-the-clients.md.
 import asyncio
 import itertools
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from elastic_cp.protocol.core.ports import PRESENT, Entry, Ledger, LedgerUnavailable
@@ -21,11 +22,12 @@ from elastic_cp.protocol.core.tasks import Scope, few_at_a_time, now
 HEAD = "head"
 LISTED = ("jobs/", "datasets/")
 """The mirror has all keys with these prefixes, and of the others those that were lately used."""
-MIRRORED = (*LISTED, "deleted/", "turn", "timings")
+MIRRORED = (*LISTED, "deleted/", "turn", "unended", "timings")
 MOST_OTHER_KEYS = 64
 BATCH_KEYS, BATCH_BYTES = 120, 1 << 20
 """etcd takes 128 operations in a transaction."""
 READS_AT_ONCE = 8
+_TO_THE_MINUTE = len("jobs/20270115-0800")
 
 
 @dataclass(eq=False)
@@ -57,11 +59,15 @@ class Mirror:
         self._knows_head = False
         self._moments, self._confirmed_at = itertools.count(1), 0
         self._listed: dict[str, dict[str, Entry]] = {prefix: {} for prefix in LISTED}
-        self._void = set(LISTED)
+        self._voided_at = 0
+        self._listed_at = dict.fromkeys(LISTED, 0)
+        self._known_at: dict[str, int] = {}
+        """The moments as of which each listing is known, and each key that was read or written since."""
+        self._listing = {prefix: asyncio.Lock() for prefix in LISTED}
         self._others: dict[str, Entry | None] = {}
         self._waiting: list[_Transaction] = []
         self._turn = asyncio.Lock()
-        """Held for a transaction, and for any read that changes the copy."""
+        """Held for a transaction, and for a read of the head or of a key that is not listed."""
         self._scope = Scope()
         self._sending: asyncio.Task[None] | None = None
         self._confirming: asyncio.Task[None] | None = None
@@ -94,21 +100,30 @@ class Mirror:
 
     async def peek(self, key: str) -> Entry | None:
         """The entry as of the last confirmation, or later."""
-        if (prefix := _prefix(key)) in LISTED:
-            return (await self.listing(prefix)).get(key)
+        if _prefix(key) in LISTED:
+            return (await self.peek_all([key])).get(key)
         if key not in self._others:
             async with self._turn:
                 await self._know_head()
                 self._remember(key, await self._ledger.read(key))
         return self._others[key]
 
+    async def peek_all(self, keys: Collection[str]) -> dict[str, Entry]:
+        """Those of these listed keys that exist."""
+        if unknown := [key for key in keys if not self._is_known(key)]:
+            began = await self._begin_reading()
+            found = await read_all(self._ledger, unknown)
+            for key in unknown:
+                if not self._is_known(key) and self._take_in(key, found.get(key), began):
+                    self._known_at[key] = began
+        return {key: entry for key in keys if (entry := self._listed[_prefix(key)].get(key))}
+
     async def listing(self, prefix: str) -> Mapping[str, Entry]:
         """As `peek`, for one of LISTED. It changes with later writes."""
-        if prefix in self._void:
-            async with self._turn:
-                await self._know_head()
-                if prefix in self._void:
-                    await self._list_again(prefix)
+        voided_at = self._voided_at
+        async with self._listing[prefix]:
+            if self._listed_at[prefix] <= voided_at:
+                await self._list_again(prefix)
         return self._listed[prefix]
 
     async def audit(self) -> None:
@@ -160,28 +175,46 @@ class Mirror:
 
     def _make_void(self) -> None:
         self.generation += 1
-        self._void, self._others = set(LISTED), {}
+        self._voided_at, self._others = self.moment(), {}
         self._on_void()
 
-    async def _list_again(self, prefix: str) -> None:
-        """Only what has changed is fetched."""
-        known = self._listed[prefix]
+    def _is_known(self, key: str) -> bool:
+        return self._as_of(key) > self._voided_at
 
-        async def fetch(key: str) -> None:
-            if entry := await self._ledger.read(key):
-                known[key] = entry
-            else:
-                known.pop(key, None)
+    def _as_of(self, key: str) -> int:
+        return max(self._known_at.get(key, 0), self._listed_at[_prefix(key)])
 
-        if known and not self.has_gone_back:
-            revisions = await self._ledger.revisions(prefix)
-            for key in known.keys() - revisions.keys():
-                del known[key]
-            changed = [key for key, revision in revisions.items() if revision != _revision(known.get(key))]
-            await few_at_a_time(map(fetch, changed), READS_AT_ONCE)
+    async def _begin_reading(self) -> int:
+        if not self._knows_head:
+            async with self._turn:
+                await self._know_head()
+        return self.moment()
+
+    def _take_in(self, key: str, entry: Entry | None, as_of: int) -> bool:
+        """Unless a later read or a write has overtaken it."""
+        if as_of < self._as_of(key):
+            return False
+        if entry:
+            self._listed[_prefix(key)][key] = entry
         else:
-            self._listed[prefix] = await self._ledger.scan(prefix)
-        self._void.discard(prefix)
+            self._listed[_prefix(key)].pop(key, None)
+        return True
+
+    async def _list_again(self, prefix: str) -> None:
+        """After the first time, only what has changed is fetched."""
+        known, began = self._listed[prefix], await self._begin_reading()
+        if known and self._listed_at[prefix] and not self.has_gone_back:
+            revisions = await self._ledger.revisions(prefix)
+            changed = [key for key, revision in revisions.items() if revision != _revision(known.get(key))]
+            found = await read_all(self._ledger, changed)
+            changed += known.keys() - revisions.keys()
+        else:
+            found = await self._ledger.scan(prefix)
+            changed = list(found | known)
+        for key in changed:
+            self._take_in(key, found.get(key), began)
+        self._listed_at[prefix] = began
+        self._known_at = {key: at for key, at in self._known_at.items() if at > self._listed_at[_prefix(key)]}
 
     async def _send_all(self) -> None:
         while self._waiting:
@@ -219,10 +252,7 @@ class Mirror:
 
     def _may_be_at(self, key: str, revision: int) -> bool:
         if (prefix := _prefix(key)) in LISTED:
-            return prefix not in self._void and revision in (
-                PRESENT,
-                _revision(self._listed[prefix].get(key)),
-            )
+            return self._is_known(key) and revision in (PRESENT, _revision(self._listed[prefix].get(key)))
         return key not in self._others or revision == _revision(self._others[key])
 
     async def _send(self, batch: list[_Transaction]) -> None:
@@ -258,16 +288,35 @@ class Mirror:
             self._others[key] = entry
             if len(self._others) > MOST_OTHER_KEYS:
                 del self._others[next(iter(self._others))]
-        elif entry is None:
-            self._listed[prefix].pop(key, None)
         else:
-            self._listed[prefix][key] = entry
+            self._take_in(key, entry, moment := self.moment())
+            if self._listed_at[prefix] <= self._voided_at:
+                self._known_at[key] = moment
 
     @staticmethod
     def _fail(transactions: list[_Transaction], error: Exception) -> None:
         while transactions:
             if not (has_landed := transactions.pop(0).has_landed).done():
                 has_landed.set_exception(error)
+
+
+async def read_all(ledger: Ledger, keys: Collection[str]) -> dict[str, Entry]:
+    """The jobs of one minute take one scan, which is far cheaper than a read of each."""
+    found: dict[str, Entry] = {}
+
+    async def scan(minute: str, near: list[str]) -> None:
+        if len(near) > READS_AT_ONCE:
+            entries = await ledger.scan(minute)
+            found.update((key, entries[key]) for key in near if key in entries)
+
+    async def read(key: str) -> None:
+        if entry := await ledger.read(key):
+            found[key] = entry
+
+    minutes = itertools.groupby(sorted(keys), lambda key: key[:_TO_THE_MINUTE])
+    await few_at_a_time((scan(minute, list(near)) for minute, near in minutes), READS_AT_ONCE)
+    await few_at_a_time(map(read, [key for key in keys if key not in found]), READS_AT_ONCE)
+    return found
 
 
 def _prefix(key: str) -> str:

@@ -6,12 +6,17 @@ And while an earlier release leads, nothing but the lease is written in this for
 
 Of a deleted job only the id stays, on a page with the others of its hour. So files go only on the word of a
 deletion that the ledger holds, and never for the lack of a record. A ledger that has gone back deletes less.
+
+The key `unended` lists every job that has not ended, so that nobody need read the history to find them. The
+transaction that creates or restarts a job enters it, and drops those that have ended since. Earlier releases
+kept no such list.
 """
 
 import asyncio
 import contextlib
 import functools
 import itertools
+import math
 import random
 import secrets
 import zlib
@@ -28,7 +33,7 @@ from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
 from elastic_cp.protocol.core.ledger_patience import renewed_by_answers
-from elastic_cp.protocol.core.mirror import HEAD, LISTED, MIRRORED, Mirror
+from elastic_cp.protocol.core.mirror import HEAD, LISTED, MIRRORED, Mirror, read_all
 from elastic_cp.protocol.core.ports import PRESENT, Entry, Ledger, LedgerUnavailable, Refused
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster, Timing
 from elastic_cp.protocol.core.rollback import Rollback
@@ -294,7 +299,7 @@ class Registry:
         await self._retry(lambda: mirror.confirm(since))
 
     async def audit(self) -> None:
-        await self._retry(self.mirror.audit)
+        await self._retry_pages(self.mirror.audit)
 
     @property
     def slowness_s(self) -> float:
@@ -347,11 +352,35 @@ class Registry:
             raise ElasticError(f"the record of job {job} cannot be read: {why}")
         return list(records.values())
 
-    async def readable_jobs(self) -> tuple[dict[str, JobRecord], dict[str, str]]:
+    async def readable_jobs(
+        self, among: Iterable[str] | None = None
+    ) -> tuple[dict[str, JobRecord], dict[str, str]]:
         """By id and in that order; and why the others cannot be decoded."""
-        records, unreadable = await self._read_all("jobs/", JobRecord)
+        records, unreadable = await self._read_all("jobs/", JobRecord, among)
         records.sort(key=lambda record: record.place)
         return {record.id: record for record in records}, unreadable
+
+    async def recent_jobs(self) -> list[str] | None:
+        """The ids of all that have not ended, and of a few that have. None if the ledger has no such list."""
+        return await self._read("unended", list[str])
+
+    async def _unended(self, draft: _Draft) -> list[str]:
+        """The draft holds only if no job is created or restarted meanwhile. Only a leader leaves any out."""
+        listed = await draft.read("unended", list[str])
+        if listed is None:
+            records, unreadable = await self.readable_jobs()
+            return [*(job for job, record in records.items() if not record.ended), *unreadable]
+        if self._mirror is None:
+            return listed
+
+        def has_ended(key: str, entry: Entry) -> bool:
+            try:
+                return self._decode(key, entry, JobRecord).ended
+            except _UNREADABLE:
+                return False
+
+        entries = await self._mirror.peek_all([f"jobs/{job}" for job in listed])
+        return [key.removeprefix("jobs/") for key, entry in entries.items() if not has_ended(key, entry)]
 
     async def create_job(self, record: JobRecord, ticket: Ticket | None = None) -> JobRecord:
         if isinstance(found := (await self.create_jobs([record], [ticket]))[0], InputError):
@@ -363,23 +392,20 @@ class Registry:
         self,
         records: Sequence[JobRecord],
         given: Sequence[Ticket | None] = (),
-        room: Callable[[JobRecord], Awaitable[int]] | None = None,
+        bound: Callable[[JobRecord], float] = lambda _: math.inf,
     ) -> list[JobRecord | InputError | None]:
         """JOBS_AT_ONCE at most. An id that is or was in use is not written, and gives the record it has.
 
-        `room` says how many jobs of that kind the ledger has room for. One that is left over gives None.
+        A job gives None if as many as its `bound` have not ended.
         """
         records = [_without_new_labels(replace(record, is_bare=True)) for record in records]
 
         async def create(
-            draft: _Draft, record: JobRecord, ticket: Ticket | None
+            draft: _Draft, unended: list[str], record: JobRecord, ticket: Ticket | None
         ) -> JobRecord | InputError | None:
             if found := await draft.job(record.id):
                 return found
-            turn = (
-                await draft.read("turn", int) or 0
-            )  # First, so that any job which the count misses undoes this.
-            if room and await room(record) <= sum(key.startswith("jobs/") for key in draft.values):
+            if len(unended) >= bound(record):
                 return None
             if ticket:
                 try:
@@ -388,14 +414,17 @@ class Registry:
                     return refusal
                 is_spent = ticket.spends and not record.uploading
                 await draft.put_stub(ticket, Stub(ticket.attempt, record.id, is_spent))
-            draft.values["turn"] = turn + 1
-            draft.values[f"jobs/{record.id}"] = record = replace(record, turn=turn + 1)
+            unended.append(record.id)
+            turn = (await draft.read("turn", int) or 0) + 1
+            record = replace(record, turn=turn)
+            draft.values |= {"turn": turn, "unended": unended, f"jobs/{record.id}": record}
             return record
 
         async def plan(draft: _Draft) -> list[JobRecord | InputError | None]:
             if any(given):  # Side by side, since the mirror lacks them.
                 await every(map(draft.page, filter(None, given)))
-            return [await create(draft, *pair) for pair in itertools.zip_longest(records, given)]
+            unended = await self._unended(draft)
+            return [await create(draft, unended, *pair) for pair in itertools.zip_longest(records, given)]
 
         return await self._transact("turn", plan)
 
@@ -463,6 +492,8 @@ class Registry:
                 if dataset:
                     found = await draft.read(own := f"datasets/{dataset[0]}", DatasetRecord)
                     draft.values[own] = _applied_once(dataset[1])(found or DatasetRecord.unused(dataset[0]))
+                if record.ended and not new.ended:
+                    draft.values["unended"] = list(dict.fromkeys([*await self._unended(draft), job]))
                 draft.values[key] = record = new
             return record
 
@@ -669,6 +700,7 @@ class Registry:
         try:
             return await self._timed(self._ledger.swap(LEASE_KEY, revision, encode(lease)))
         except LedgerUnavailable:
+            self._doubt()
             return None
 
     def _lease(self, entry: Entry | None) -> tuple[Lease | None, int]:
@@ -703,15 +735,19 @@ class Registry:
             self._decoded[key] = entry.value, decode(entry, kind)
         return cast(T, self._decoded[key][1])
 
-    async def _read_all(self, prefix: str, kind: type[RecordT]) -> tuple[list[RecordT], dict[str, str]]:
+    async def _read_all(
+        self, prefix: str, kind: type[RecordT], among: Iterable[str] | None = None
+    ) -> tuple[list[RecordT], dict[str, str]]:
+        keys = None if among is None else [prefix + name for name in among]
+
         async def attempt() -> Mapping[str, Entry]:
             if (mirror := self._mirror) is None:
-                return await self._ledger.scan(prefix)
+                return await (self._ledger.scan(prefix) if keys is None else read_all(self._ledger, keys))
             await mirror.confirm(mirror.moment())
-            return dict(await mirror.listing(prefix))
+            return dict(await mirror.listing(prefix)) if keys is None else await mirror.peek_all(keys)
 
         records, unreadable, rest_at = dict[str, RecordT](), dict[str, str](), 0
-        for key, entry in (await self._retry(attempt)).items():
+        for key, entry in (await self._retry_pages(attempt)).items():
             known = self._decoded.get(key)
             try:
                 records[key] = self._decode(key, entry, kind)
@@ -802,7 +838,13 @@ class Registry:
         return bool(await self._ledger.commit(draft.expected, values))
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        """Nothing tells a slow ledger from one without a majority, so its silence shows, but ends nothing."""
+        return await self._retry_pages(lambda: self._timed(attempt()))
+
+    async def _retry_pages(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        """Nothing tells a slow ledger from one without a majority, so its silence shows, but ends nothing.
+
+        A listing's time is not that of one answer, and says nothing of the ledger's slowness.
+        """
         if self._on_stall is None:
             return await self._insist(attempt)
         on_stall = self._on_stall
@@ -819,22 +861,22 @@ class Registry:
                 while True:
                     try:
                         with renewed_by_answers(limit, patience_s):
-                            return await self._timed(attempt())
+                            answer, self._failure = await attempt(), ""
+                        return answer
                     except LedgerUnavailable as error:
                         failure, self._failure = error, str(error)
+                        self._doubt()
                     await asyncio.sleep(RETRY_S)
         except TimeoutError:
             lines = await self._explain() if self._explain else []
             raise LedgerUnavailable("\n  ".join([str(failure), *lines])) from None
 
+    def _doubt(self) -> None:
+        if self._mirror:
+            self._mirror.doubt()
+
     async def _timed(self, call: Awaitable[T]) -> T:
-        began = now()
-        try:
-            answer, self._failure = await call, ""
-        except LedgerUnavailable:
-            if self._mirror:
-                self._mirror.doubt()
-            raise
+        began, answer = now(), await call
         if (took_s := now() - began) >= self.slowness_s:
             self._slowest_s, self._slowest_until = took_s, now() + SLOWNESS_REMEMBERED_S
         return answer

@@ -32,6 +32,7 @@ RESCAN_EVERY_S = 5.0
 AUDIT_EVERY_S, AUDIT_S_A_JOB = 60.0, 0.02
 """An audit lists every key, so it is as rare as keeps its share of the time the same."""
 REMEMBERED_CHANGES = 4096
+TOLD_AT_ONCE = 256
 OUTAGE_S = 1.5
 """The leader hears from the ledger twice a second. No ledger stops, goes back and serves again so quickly."""
 
@@ -72,8 +73,10 @@ class Catalog:
         self.on_new: Callable[[str, int], None] = lambda *_: None
         """Is given the id of each new job or dataset, and a generation in which it had no files."""
         self.dataset_may_have_changed = Signal()
-        self.is_whole = False
-        """Whether the ledger has been scanned."""
+        self.is_ready = False
+        """Whether it has the datasets, and the jobs that have not ended."""
+        self.is_whole = self._has_fetched_all = False
+        """Whether it has the ended jobs too, which may take a minute."""
         self.went_back: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         """With what the ledger lacks, or "" if a key is damaged."""
         self.rollback = Rollback()
@@ -130,7 +133,7 @@ class Catalog:
         unknown = [job for job in request.jobs if job not in self.records and job not in datasets]
         deleted = await self._registry.deleted_among(unknown)
         await self._until_safe_to_sweep(request.catalog)
-        self._asked_about.update(set(unknown).difference(deleted))
+        self._asked_about.update(set(unknown).difference(deleted) if self.is_whole else ())
         if self.rollback.lost:
             return {}
         found = {job: self._retentions[job] for job in request.jobs if job in self._retentions}
@@ -252,7 +255,7 @@ class Catalog:
         await self.scan()
 
     def _learn_dataset(self, record: DatasetRecord) -> None:
-        if (known := self.datasets.get(record.name)) is None and self.is_whole:
+        if (known := self.datasets.get(record.name)) is None and self.is_ready:
             self.on_new(record.id, self._scan_began_in)
         if known is None or known.serial <= record.serial:
             self.datasets[record.name] = record
@@ -268,10 +271,6 @@ class Catalog:
     async def confirm(self, since: int | None = None) -> None:
         """Returns once `records` has every write that ended before that moment of the mirror, or now."""
         await self._registry.confirm(since)
-        await self.catch_up()
-
-    async def catch_up(self) -> None:
-        """With the mirror."""
         if self._generation != self._registry.mirror.generation:
             await self.scan()
 
@@ -280,6 +279,12 @@ class Catalog:
         if now() - self._audited_at >= max(every_s, AUDIT_S_A_JOB * len(self.records)):
             await self._registry.audit()
             self._audited_at = now()
+
+    async def read_history(self) -> None:
+        """Scans go on meanwhile, of the jobs that are known."""
+        await self._registry.readable_jobs()
+        self._has_fetched_all = True
+        await self.scan()
 
     async def scan(self, since: float | None = None) -> None:
         """Returns once a comparison with the ledger has ended that began no earlier than `since`, or now."""
@@ -293,9 +298,15 @@ class Catalog:
                 registry.rollback(), registry.readable_datasets()
             )
             found, losses, of_mirror = dict[str, JobRecord](), list[str](), mirror.generation
-            if of_mirror != self._generation:
+            among: list[str] | None = None
+            if reads_jobs := of_mirror != self._generation or self._has_fetched_all > self.is_whole:
                 before = dict(self.records)
-                found, self.unreadable = await registry.readable_jobs()
+                if (
+                    not (self._has_fetched_all or self.is_whole)
+                    and (recent := await registry.recent_jobs()) is not None
+                ):
+                    among = list(dict.fromkeys([*recent, *before]))
+                found, self.unreadable = await registry.readable_jobs(among)
                 for job in await registry.deleted_among(job for job in before.copy() if job not in found):
                     found[job] = JobRecord.of_deleted(job)
                     del before[job]
@@ -306,7 +317,7 @@ class Catalog:
             losses += self._losses("dataset", datasets_before, datasets, self.unreadable_datasets)
             if losses or mirror.has_gone_back:
                 await self._end_leader(next(filter(None, losses), "" if losses else "a write"))
-            if rollback.lost and self.is_whole and not self.rollback.lost:  # Another node has noticed it.
+            if rollback.lost and self.is_ready and not self.rollback.lost:  # Another node has noticed it.
                 await self._end_leader(rollback.lost)
             if self.rollback.lost and not rollback.lost:
                 self.sweep_again()
@@ -316,12 +327,15 @@ class Catalog:
             if self._kept_files != self.keeps_files:
                 self._kept_files = self.keeps_files
                 self.sweep_again()
-            for record in found.values():
+            for told, record in enumerate(found.values(), 1):
                 self.tell(record)
-            if of_mirror != self._generation:  # Strays may have been deleted.
+                if told % TOLD_AT_ONCE == 0:
+                    await asyncio.sleep(0)
+            if reads_jobs:  # Strays may have been deleted.
                 self._asked_about.difference_update(await registry.deleted_among(sorted(self._asked_about)))
                 self.sweep_again()
-            self.is_whole, self._scan_began_at, self._scan_began_in = True, began, generation
+                self.is_whole |= among is None
+            self.is_ready, self._scan_began_at, self._scan_began_in = True, began, generation
             self._generation = of_mirror
             self.changed.notify()
 

@@ -80,6 +80,8 @@ class Drains:
         if not self._drained():
             self._counts.clear()
             return
+        if not self._catalog.is_whole:
+            return
         if (serial := self._members.drain_serial) != self._looked_at:
             await self._catalog.scan()
             self._earlier = set(self._catalog.records)

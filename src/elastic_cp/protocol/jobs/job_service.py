@@ -98,11 +98,6 @@ class JobService:
         finally:
             created.cancel()
 
-    async def _room(self, record: JobRecord) -> int:
-        await self._catalog.catch_up()
-        is_urgent = record.party.priority or record.change is not None
-        return MOST_UNENDED_JOBS + MORE_FOR_URGENT_JOBS * is_urgent - len(self._catalog.unended)
-
     async def _create_some(self) -> None:
         """Commits the oldest submissions together. If this is cancelled, the next caller takes them."""
         while self._submitted[0][2].done():
@@ -116,14 +111,14 @@ class JobService:
         # A batch must not be written for clients who have gone.
         gone = asyncio.wait([created for _, created in batch], return_when=asyncio.FIRST_COMPLETED)
         records, tickets = [own.record for own, _ in batch], [own.ticket for own, _ in batch]
-        found: Any = await first(self._registry.create_jobs(records, tickets, self._room), gone)
+        found: Any = await first(self._registry.create_jobs(records, tickets, _bound), gone)
         for (_, created), own in zip(batch, found, strict=True) if isinstance(found, list) else ():
             if not created.done():
                 created.set_exception(own) if isinstance(own, InputError) else created.set_result(own)
 
     async def _delete(self, request: m.Delete) -> list[str]:
         catalog = self._catalog
-        await catalog.changed.until(lambda: catalog.is_whole)
+        await catalog.changed.until(lambda: catalog.is_ready)
         strays = () if catalog.rollback.lost else catalog.strays()
         deleted = await self._registry.delete_jobs(
             request.jobs, only_ended=request.only_ended, strays=strays, ticket=request.ticket
@@ -154,7 +149,7 @@ class JobService:
 
         if request.serial is not None:
             await catalog.await_write(
-                job, lambda: catalog.is_whole and job not in catalog.unended, m.GATHER_S
+                job, lambda: catalog.is_ready and job not in catalog.unended, m.GATHER_S
             )
         is_vouched = await self._vouch(arrived)
         if request.serial is not None and is_idle():
@@ -175,6 +170,7 @@ class JobService:
             catalog.unreadable and not request.unended
         ):
             raise Refused("missing", "the ledger must be asked")
+        await catalog.changed.until(lambda: request.unended or catalog.is_whole)
         await self._until_awake()
         known = catalog.unended if request.unended else catalog.records
         jobs = request.among or sorted(known, key=lambda job: known[job].place)
@@ -201,6 +197,11 @@ class JobService:
         """A ledger that has already been silent is not waited for as long again."""
         silent_s = max(0.0, now() - self._registry.mirror.unconfirmed_since)
         return max(m.GATHER_S, m.VOUCH_S - silent_s)
+
+
+def _bound(record: JobRecord) -> int:
+    is_urgent = record.party.priority or record.change is not None
+    return MOST_UNENDED_JOBS + MORE_FOR_URGENT_JOBS * is_urgent
 
 
 async def _in_time(work: Awaitable[T], seconds: float) -> T:

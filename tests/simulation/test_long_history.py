@@ -1,0 +1,80 @@
+"""A new leader goes on with the unended jobs while it reads the ended ones, which may take a minute."""
+
+import asyncio
+
+from elastic_cp.protocol.access import sights
+from tests.simulation import users
+from tests.simulation.scenarios import finished, play, training
+from tests.simulation.world import World
+
+LISTING_S = 60.0
+
+
+def with_a_slow_listing(story):
+    """The story gets the ids of a job that has converged and of one that was cancelled."""
+
+    async def whole(world):
+        done = (await finished(world, await users.submit(world, exchanges=2))).id
+        await world.control.cancel(cancelled := await users.submit(world))
+        await finished(world, await users.submit(world, exchanges=2))
+        send = world.ledger.request
+
+        def slowly(place, answer, operation, *arguments):
+            is_listing = operation == world.ledger.scan and arguments == ("jobs/",)
+            world.scheduler.after(LISTING_S * is_listing, send, place, answer, operation, *arguments)
+
+        world.ledger.request = slowly
+        await story(world, done, cancelled)
+        world.ledger.request = send
+
+    play(whole, World(0))
+
+
+async def replace_the_leader(world):
+    (old := world.leader).kill()
+    await asyncio.sleep(3)
+    old.start()
+    return world.now
+
+
+def test_jobs_go_on_and_begin_before_the_history_is_read():
+    async def story(world, done, _):
+        running, since = await training(world), await replace_the_leader(world)
+        await finished(world, running)
+        await finished(world, await users.submit(world, exchanges=2))
+        assert (await sights.look(world.control, done)).record.state == "converged"
+        nodes = await world.control.nodes()
+        assert all(node.catching_up for node in nodes) and world.now - since < LISTING_S / 2
+        await asyncio.sleep(LISTING_S)
+        assert not any(node.catching_up for node in await world.control.nodes())
+        assert [record.id for record in await users.jobs(world)] == list(world.records)
+
+    with_a_slow_listing(story)
+
+
+def test_a_restarted_job_is_found_and_a_deleted_one_does_not_return():
+    async def story(world, done, cancelled):
+        await replace_the_leader(world)
+        await world.control.restart(cancelled)
+        since = await replace_the_leader(world)
+        await finished(world, cancelled)
+        await world.control.delete(done)
+        assert world.now - since < LISTING_S / 2
+        await asyncio.sleep(LISTING_S)
+        assert done not in {record.id for record in await users.jobs(world)}
+
+    with_a_slow_listing(story)
+
+
+def test_a_stall_shows_in_time_after_a_long_listing():
+    async def story(world, *_):
+        await replace_the_leader(world)
+        await asyncio.sleep(LISTING_S)
+        job = await training(world, exchanges=40)
+        world.ledger.stranded += world.places
+        await asyncio.sleep(5)
+        assert "ledger" in ((await users.progress(world, job)).failure or "")
+        world.ledger.stranded.clear()
+        await finished(world, job)
+
+    with_a_slow_listing(story)
