@@ -9,8 +9,8 @@ The cluster has three ledger hosts and some machines of one node, each on a loop
 asks the nth question 1/n as often as the first. `--kill` ends a machine a third into the run. In a `burst`
 all submit once at the same moment. `history` measures the load, writes the ids of
 deleted jobs into the ledger, or with `--kept` copies of a finished job's record, and measures a start, a
-takeover, the idle leader and the load again. With `--gateways` each client has a token. It sees private labels, so that the loss
-can be worked out, unless the results are `--stripped`.
+takeover, the idle leader and the load again. With `--gateways` each client has a token. It sees private
+labels, so that the loss can be worked out, unless the results are `--stripped`.
 """
 
 import argparse
