@@ -246,6 +246,7 @@ def write_history(cluster: Cluster, machines: Machines, jobs: int, *, kept: bool
     psutil.Process(leader.pid).kill()
     QUESTIONS[0].submit(cluster, "first").wait(stall_timeout=600)
     print(json.dumps({"takeover_to_answer_s": round(time.monotonic() - began, 1)}), flush=True)
+    eventually(lambda: all(node.condition == "up" for node in cluster.nodes()), 900)
 
 
 @contextlib.contextmanager

@@ -79,3 +79,18 @@ def test_another_node_leads_if_only_the_leader_and_its_candidates_cannot_reach_t
         world.ledger.stranded.clear()
 
     play(story, World(0, 9))
+
+
+@pytest.mark.parametrize("cut_off_host", range(2))
+def test_a_takeover_is_quick_if_little_but_a_majority_of_its_hosts_reaches_the_ledger(cut_off_host):
+    async def story(world):
+        await in_line(world)
+        majority = [host for host in hosts if host not in (world.leader, hosts[cut_off_host])]
+        world.ledger.stranded.extend(place for place in world.places if place not in majority)
+        await users.until(world, lambda: world.leader in majority, within_s=10)
+        world.ledger.stranded.clear()
+
+    world = World(0, MACHINES)
+    for host in (hosts := world.places[14:17]):
+        host.on_ledger_host = True
+    play(story, world)

@@ -85,3 +85,20 @@ def test_a_silent_leader_is_replaced_within_the_stated_time(machines, nodes, los
                 wake()
 
     play(story, World(seed, machines, nodes, width=4 if machines == 16 else None))
+
+
+def test_a_node_that_is_paused_just_before_a_takeover_is_not_waited_for_a_whole_patience():
+    """Only a node of its own machine misses it, and the new leader has never heard it."""
+
+    async def story(world):
+        await users.assembled(world)
+        await asyncio.sleep(5)
+        old = world.leader
+        resume = (paused := followers(world)[-1]).pause()
+        old.kill()
+        await asyncio.sleep(3.75)
+        assert paused.id in world.roster.absent
+        old.start()
+        resume()
+
+    play(story, World(0, 8, 8))

@@ -261,7 +261,7 @@ class Election:
         following.hurry()
         try:
             lost = await first(
-                leader.run(predecessor, resigned),
+                leader.run(predecessor, resigned, takes_over=following.pulse.lease is not None),
                 self._renew(leader, lease, revision),
                 self._hand_over(leader),
                 *([_tell_ledger_hosts(leader, self._ledger_hosts)] if self._ledger_hosts else []),

@@ -33,7 +33,7 @@ SUSPECT_AFTER_S = 3.0
 SPARE_AFTER_S = 2.0
 SILENCES_S = {1: SUSPECT_AFTER_S, 2: SPARE_AFTER_S}
 """After which a node is given up, by how many of these hold: a neighbour misses it, and its jobs can go on
-without it at once. With neither, it gets the whole patience."""
+without it at once, as after a takeover, which begins them again. With neither, it gets the patience."""
 MARGIN = 1.5
 """Each is at least this many times the longest silence that has lately proved harmless."""
 HARMLESS_REMEMBERED_S = 30.0
@@ -110,6 +110,8 @@ class Membership:
         self.drain_serial = 0
         """Rises whenever a drain begins or is undone."""
         self.clock = 0.0
+        self.takes_over = False
+        """From a leader that it followed. A node that it has yet to hear is then not just starting."""
         self._ticked_at = now
         self._awake_from = self._excused_at = -math.inf
         self._set_aside_at = 0.0
@@ -282,7 +284,9 @@ class Membership:
             elif presence.alive is not False and silent_s >= SPARE_AFTER_S:
                 # Behind a silent node of another host, it may yet be finding its way to the leader.
                 is_at_fault = is_missed or hosts.get(presence.voucher) == presence.member.host
-                grounds = 0 if congested else is_missed + (is_at_fault and self._can_spare(presence.member))
+                is_spared = is_at_fault and self._can_spare(presence.member)
+                holds_all_up = self.takes_over and presence.alive is None
+                grounds = 0 if congested else is_missed + (is_spared or holds_all_up)
                 if silent_s >= (self._allowed_s(SILENCES_S[grounds]) if grounds else patience_s):
                     self._lose(presence, f"silent for {silent_s:.1f} s" + ", also to a neighbour" * is_missed)
             if 0 < presence.aside_until <= self.clock:

@@ -73,7 +73,7 @@ class Root:
         """Gives up on silent nodes, and probes late ones: a process that is gone need not be waited for."""
         members = self._members
         present = [member for member in members.known() if member.id not in members.roster.absent]
-        self._inherited = tree.grow(members.known(), present)
+        self._inherited = candidates.tree_of(members.known(), present)
         self._choose_candidates(self._inherited, present)
         members.tick(now())
         try:
@@ -92,7 +92,7 @@ class Root:
     def _call_the_absent(self) -> None:
         """The last leader may have lost them in a split. Only candidates would soon learn of this one."""
         known, absent = self._members.known(), self._members.roster.absent
-        tops = set(tree.grow(known, known).children(None))
+        tops = set(candidates.tree_of(known, known).children(None))
         for member in known:
             if member.id in absent and member.address in tops:
                 self._probing.add(member)
@@ -165,7 +165,9 @@ class Root:
                 *members.usable(),
                 *(each.member for each in members.nodes.values() if each.alive is None),
             ]
-            grown = tree.grow(members.known(), [node for node in present if not members.is_slow(node)])
+            grown = candidates.tree_of(
+                members.known(), [node for node in present if not members.is_slow(node)]
+            )
             meshes = [] if placement.share_a_host(present) or not members.settled() else members.meshes()
             holders = placement.by_copyset(members.usable(), members.known()) if meshes else ()
             self.tree, self._places = grown, Places.of(grown, meshes, holders)
