@@ -6,8 +6,8 @@ import contextlib
 import pytest
 
 from elastic_cp.errors import Busy
+from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.epochs.allocation import Allocation
-from elastic_cp.protocol.jobs import job_service
 from tests.simulation import users
 from tests.simulation.scenarios import followers, stalled
 from tests.simulation.test_full_disks import small_jobs
@@ -66,28 +66,24 @@ def with_a_full_queue(story):
         await story(world)
 
     world = World(0)
-    world.limits.append((job_service, "MOST_UNENDED_JOBS", BOUND))
+    world.limits.append((bounds, "MOST_UNENDED_JOBS", BOUND))
     world.run(whole)
 
 
 def test_a_job_that_is_refused_as_busy_never_appears():
-    """The way to the leader mends after 10 s, or while a commit of the client's own is on its way."""
+    """The way to the leader mends while the client's own commit is still on its way to the ledger."""
 
     async def story(world):
         mends, known, is_refused = [world.wires.cut([world.client], world.places)], set(world.records), False
 
-        def mend():
-            while mends:
-                mends.pop()()
-
         def delay_the_commit(key, _value):
             if key.startswith("jobs/") and key.removeprefix("jobs/") not in known:
-                mend()
+                while mends:
+                    mends.pop()()
                 return 10.0
             return None
 
         world.ledger.landings.append(delay_the_commit)
-        world.scheduler.after(10, mend)
         try:
             await users.submit(world)
         except Busy:
@@ -120,5 +116,17 @@ def test_a_refused_job_is_not_created_by_its_first_attempt_when_there_is_room_ag
         await world.control.cancel(min(known))
         await asyncio.sleep(20)
         assert world.records.keys() == known
+
+    with_a_full_queue(story)
+
+
+def test_a_queue_that_has_emptied_is_not_full_to_a_client_without_a_leader():
+    async def story(world):
+        for job in list(world.records):
+            await world.control.cancel(job)
+        await asyncio.sleep(5)
+        for place in world.places:
+            place.kill()
+        await users.submit(world)
 
     with_a_full_queue(story)

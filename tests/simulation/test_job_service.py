@@ -11,7 +11,7 @@ from elastic_cp.client.api.statuses import look_at
 from elastic_cp.errors import Busy
 from elastic_cp.protocol.access import control
 from elastic_cp.protocol.access.control import Control
-from elastic_cp.protocol.core import distance
+from elastic_cp.protocol.core import bounds, distance
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.jobs import job_service
@@ -119,7 +119,7 @@ def test_past_the_bound_a_fit_is_refused_at_once_and_an_urgent_one_is_not():
         await users.submit(world, exchanges=2)
 
     world = World(0)
-    world.limits.append((job_service, "MOST_UNENDED_JOBS", 3))
+    world.limits.append((bounds, "MOST_UNENDED_JOBS", 3))
     play(story, world)
 
 

@@ -95,9 +95,11 @@ def test_a_node_that_is_paused_just_before_a_takeover_is_not_waited_for_a_whole_
         await asyncio.sleep(5)
         old = world.leader
         resume = (paused := followers(world)[-1]).pause()
+        await asyncio.sleep(2)
         old.kill()
-        await asyncio.sleep(3.75)
-        assert paused.id in world.roster.absent
+        began = world.now
+        await users.until(world, lambda: paused.id in world.roster.absent)
+        assert world.now - began < 4
         old.start()
         resume()
 

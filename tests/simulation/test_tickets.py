@@ -24,10 +24,10 @@ from tests.simulation.test_tiny_jobs import count
 from tests.simulation.world import World
 
 
-async def held_back(world, call, way="_write"):
+async def held_back(world, call):
     """The request that the call would send, as if its client gave up while it was on its way."""
     with (
-        mock.patch.object(world.control, way, side_effect=TimeoutError) as write,
+        mock.patch.object(world.control, "_write", side_effect=TimeoutError) as write,
         pytest.raises(TimeoutError),
     ):
         await call
@@ -64,12 +64,12 @@ async def test_a_deletion_that_was_asked_of_only_erasures_leaves_the_next_datase
 
 def test_a_late_drop_leaves_a_later_dataset_of_its_name_alone():
     async def story(world, taps):
-        record = await held_back(world, taps.drop(date(2025, 3, 6)), "_admission")
+        request = await held_back(world, taps.drop(date(2025, 3, 6)))
         await delete_dataset(world.control, NAME)
         await finished(world, await taps.add(list(taps.feed.files)))
-        await world.control._admission(record)
-        await users.until(world, lambda: world.records[record.id].ended)
-        assert "has been deleted" in world.records[record.id].reason and taps.record.before is None
+        await world.control._write(request)
+        await users.until(world, lambda: world.records[request.record.id].ended)
+        assert "has been deleted" in world.records[request.record.id].reason and taps.record.before is None
 
     play(story)
 

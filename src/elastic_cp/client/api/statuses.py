@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.client.api.job_filters import FilterLabels, shown_filters
 from elastic_cp.client.status import Status
 from elastic_cp.protocol.access import sights
-from elastic_cp.protocol.access.control import NO_COORDINATOR, NO_NODES, Control
+from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
 from elastic_cp.protocol.access.leader_link import LEAST_TIMEOUT_S
 from elastic_cp.protocol.access.overview import unended_jobs
 from elastic_cp.protocol.access.sights import Sight
@@ -174,7 +174,7 @@ async def _status(control: Control, sight: Sight, alive: Sequence[Member] | None
     trouble = trouble or (progress.failure if progress else None)
     if trouble is None or (record.uploading and trouble == NO_COORDINATOR):
         return status
-    is_known = record.state == "stalled" and trouble != NO_NODES
+    is_known = record.state == "stalled" and trouble != sights.NO_NODES
     return replace(status, state="stalled", reason=status.reason if is_known and status.reason else trouble)
 
 

@@ -1,8 +1,7 @@
 """What a client does to a cluster.
 
-Jobs are read and written through the leader, which alone creates them. Only while no leader can speak for the
-ledger does the client change or delete a job there itself. Operators' commands write the roster themselves,
-and nudge the leader.
+Jobs are read and written through the leader. Only while no leader can speak for the ledger does the client
+carry out its own request there. Operators' commands write the roster themselves, and nudge the leader.
 """
 
 import asyncio
@@ -48,7 +47,7 @@ from elastic_cp.protocol.core.registry import (
     encode,
     new_token,
 )
-from elastic_cp.protocol.core.tasks import abandon, beside, both, every, first, first_found, now
+from elastic_cp.protocol.core.tasks import abandon, both, every, first, first_found, now
 from elastic_cp.protocol.core.tickets import Ticket
 from elastic_cp.protocol.jobs import edits
 from elastic_cp.protocol.jobs import messages as m
@@ -71,7 +70,6 @@ ALL_NODES_S = 3.5
 UNLED_AFTER_S = 3.0
 OVERDUE_WRITE_S = 6
 NO_COORDINATOR = "no answer from the coordinator"
-NO_NODES = "no node of the cluster is running"
 FEW_PROBES, PROBES_AT_ONCE = 3, 64
 """Hundreds of TLS handshakes at once would all time out, as if no node were running."""
 SILENT_TURN_S, ALL_SILENT_S = 0.25, 2.5
@@ -164,9 +162,7 @@ class Control:
         while True:
             job, at = self.draw_id()
             record = JobRecord(id=job, submitted_at=at, spec=spec, uploading=uploading, dataset_life=life)
-            await self._from_the_leader(
-                m.ReadKey("turn")
-            )  # So that an outage fails it before the job may run.
+            await self._until_the_ledger_answers()
             submissions.begun(job)
             try:
                 answer = await self._admission(record.with_event(Event(at, "note", "submitted")))
@@ -185,38 +181,21 @@ class Control:
                 )
 
     async def _admission(self, record: JobRecord) -> m.Admission:
-        """A refusal speaks only for the attempt that it answers, so any earlier ones are withdrawn."""
-        lease, failed = self.link.lease, asyncio.Event()
-        answer = await self._from_the_leader(m.Submit(record, self.ticket), failed)
-        if answer.outcome == "full" and (failed.is_set() or self.link.lease != lease):
-            final = await self._from_the_leader(m.Withdraw(record))
+        """A refusal speaks only for the attempt that it answers, so any others are withdrawn."""
+        lease, has_others = self.link.lease, asyncio.Event()
+        answer: m.Admission = await self._write(m.Submit(record, self.ticket), has_others)
+        if answer.outcome == "full" and (has_others.is_set() or self.link.lease != lease):
+            final: m.Admission = await self._write(m.Withdraw(record))
             return final if final.outcome == "accepted" else answer
         return answer
-
-    async def _from_the_leader(self, request: Request[T], failed: asyncio.Event | None = None) -> T:
-        """Waits for one that answers, for the stall timeout or a minute."""
-        failed = failed or asyncio.Event()
-
-        async def give_up() -> Never:
-            began = now()
-            await self.link.until_late(failed, LATE_S / 2)
-            await both(self.ledger_registry.lease(), distance.sleep(STALLED_AFTER_S))
-            until = began + (ASSEMBLY_PATIENCE_S if self._stall_timeout_s is None else self._stall_timeout_s)
-            why = NO_COORDINATOR
-            with beside(self.any_node_runs()) as looking:
-                while now() < until:
-                    if looking.done() and not looking.result():
-                        why = NO_NODES
-                    if self.on_stall:
-                        self.on_stall(why)
-                    await asyncio.sleep(1.0)
-            raise LedgerUnavailable(why) if self._stall_timeout_s is None else Stalled(why)
-
-        return await first(self.link.insist(request, failed), give_up())
 
     def draw_id(self) -> tuple[str, float]:
         """With the time of its submission. A gateway has its own rule for this."""
         return new_job_id(at := self.wall_clock()), at
+
+    async def _until_the_ledger_answers(self) -> None:
+        """So that its outage fails a submission before the job may come to run."""
+        await self.registry.entry("turn")
 
     async def job(self, job: str) -> JobRecord:
         return existing(job, await self.registry.job(job))
@@ -279,9 +258,14 @@ class Control:
             deleted += await self._write(m.Delete(tuple(listed[at : at + JOBS_AT_ONCE]), only_ended, ticket))
         return deleted
 
-    async def _write(self, request: m.Amend | m.Delete) -> Any:
-        """Both ways may run at once, since the request is safe to repeat."""
-        link, failed = self.link, asyncio.Event()
+    async def _write(
+        self, request: m.Submit | m.Withdraw | m.Amend | m.Delete, failed: asyncio.Event | None = None
+    ) -> Any:
+        """Both ways may run at once, and make the same transaction, which is safe to repeat.
+
+        `failed` is set once the first attempt at the leader has failed, or is no longer the only one.
+        """
+        link, failed = self.link, failed or asyncio.Event()
 
         async def until_none_vouches() -> None:
             with contextlib.suppress(TimeoutError):
@@ -311,6 +295,7 @@ class Control:
                 # A ledger that is away too is noticed from now on.
                 await both(until_unled(), self.ledger_registry.lease())
                 link.note_unled()
+            failed.set()
             return await request.carry_out(self.ledger_registry)
 
         return await first(link.insist(cast(Request[Any], request), failed), without_a_leader())
@@ -445,7 +430,7 @@ class Control:
         earlier_sums: "Sums | None",
     ) -> edits.EndUpload:
         async def nodes() -> list[NodeStatus]:
-            await self.registry.entry("turn")  # An outage of the ledger is told as that.
+            await self._until_the_ledger_answers()
             return await self.nodes()
 
         from elastic_cp.protocol.access.uploader import Uploader  # It imports the readers of input.

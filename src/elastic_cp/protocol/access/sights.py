@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from elastic_cp.protocol.access.control import NO_COORDINATOR, NO_NODES, Control
+from elastic_cp.protocol.access.control import NO_COORDINATOR, Control
 from elastic_cp.protocol.access.leader_link import LATE_S, LEAST_TIMEOUT_S, NODES_CANNOT_TELL_S, REPEAT_S
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import abandon, first
@@ -16,6 +16,7 @@ SILENCE_S = 3.5
 """No answer shows as a stall. That is due within 5 s, and a busy leader must not cause it."""
 MOST_NAMED = 128
 NO_ANSWER = "no answer from the ledger or the nodes"
+NO_NODES = "no node of the cluster is running"
 
 
 class Sight(NamedTuple):

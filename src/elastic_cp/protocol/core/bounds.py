@@ -1,11 +1,14 @@
-"""How large a ledger's value may be, and how a job's record is kept below that from its start.
+"""How long the queue and how large a ledger's value may be, and how a job's record is kept below that.
 
 A record lists the copies of each block and shard, so it grows with the cluster. The sizes are of encoded
 values. See journal/large-ledger-values.md.
 """
 
-from elastic_cp.protocol.core.records import KEPT_VERSIONS
+from elastic_cp.protocol.core.records import KEPT_VERSIONS, JobRecord
 
+MOST_UNENDED_JOBS = 1000
+MORE_FOR_URGENT_JOBS = 100
+"""For changes of datasets and jobs with priority, so that a crowd cannot keep out the weekly job."""
 VALUE_BYTES = 10_000_000
 """Some releases of etcd cannot replay a write of over 10 MiB, and so would never start again."""
 TRANSACTION_BYTES = 10_400_000
@@ -17,6 +20,11 @@ _LISTED_BYTES = 8_000_000
 """For the blocks and the shards. The rest is for the events, the history and each version's figures."""
 _BLOCK_BYTES, _FILE_BYTES = 40, 22
 _HELD_VERSIONS = 2
+
+
+def most_unended(record: JobRecord) -> int:
+    """A submitted job is refused if so many have not ended."""
+    return MOST_UNENDED_JOBS + MORE_FOR_URGENT_JOBS * (record.party.priority or record.change is not None)
 
 
 def most_blocks(ranks: int) -> int:

@@ -364,6 +364,16 @@ class Registry:
         """The ids of all that have not ended, and of a few that have. None if the ledger has no such list."""
         return await self._read("unended", list[str])
 
+    async def shorten_recent_jobs(self, longer_than: int) -> None:
+        """For a leader. A client that writes without one takes the list's length for the queue's."""
+
+        async def plan(draft: _Draft) -> None:
+            listed = await draft.read("unended", list[str]) or []
+            if len(listed) > longer_than and (unended := await self._unended(draft)) != listed:
+                draft.values["unended"] = unended
+
+        await self._transact("unended", plan)
+
     async def _unended(self, draft: _Draft) -> list[str]:
         """The draft holds only if no job is created or restarted meanwhile. Only a leader leaves any out."""
         listed = await draft.read("unended", list[str])
@@ -382,10 +392,10 @@ class Registry:
         entries = await self._mirror.peek_all([f"jobs/{job}" for job in listed])
         return [key.removeprefix("jobs/") for key, entry in entries.items() if not has_ended(key, entry)]
 
-    async def create_job(self, record: JobRecord, ticket: Ticket | None = None) -> JobRecord:
-        if isinstance(found := (await self.create_jobs([record], [ticket]))[0], InputError):
-            raise found
-        assert found is not None
+    async def create_job(self, record: JobRecord) -> JobRecord:
+        """Whatever the queue's length."""
+        (found,) = await self.create_jobs([record])
+        assert isinstance(found, JobRecord)
         return found
 
     async def create_jobs(

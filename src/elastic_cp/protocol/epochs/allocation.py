@@ -261,10 +261,12 @@ class Allocation:
         self.join(claim)
 
     def join(self, claim: Claim) -> None:
+        """Again when more is known of it, which may let the jobs behind it pass."""
         if claim.record.id not in self._line:
             self._turns.enter(claim.ticket, self._tickets())
         self._line[claim.record.id] = claim
-        self._freed.notify()
+        if claim.share or not self._asking or any(claim.order < each.order for each in self._asking):
+            self._freed.notify()
 
     def leave(self, claim: Claim) -> None:
         self._line.pop(claim.record.id, None)

@@ -2,7 +2,6 @@
 
 Rules:
 - A write is answered once the ledger has it, and is safe to repeat at any leader.
-- Jobs are created only here, by a transaction that holds only if the queue has room for them.
 - A read is *vouched for* once the ledger has shown, after the request came, that the leader's copy is
   current. So a leader that was deposed, or has lost the ledger, passes nothing old for new.
 - No request goes through the queue or the history, except for a listing.
@@ -27,9 +26,6 @@ from elastic_cp.protocol.jobs.edits import existing
 
 T = TypeVar("T")
 
-MOST_UNENDED_JOBS = 1000
-MORE_FOR_URGENT_JOBS = 100
-"""For changes of datasets and jobs with priority, so that a crowd cannot keep out the weekly job."""
 ENDS_TO_WAIT_FOR, LONGEST_RETRY_S = 10, 300.0
 """A refused client is told how long so many jobs have lately taken to end."""
 WRITE_S = 15.0
@@ -70,8 +66,7 @@ class JobService:
             case m.Submit():
                 return await _in_time(self._submit(request), WRITE_S)
             case m.Withdraw():
-                found = await _in_time(self._registry.bar_job(request.record.id), WRITE_S)
-                return m.Admission.of(request.record, found)
+                return await _in_time(request.carry_out(self._registry), WRITE_S)
             case m.Amend():
                 await self._require_readable(request.job)
                 return await _in_time(request.carry_out(self._registry), WRITE_S)
@@ -111,7 +106,7 @@ class JobService:
         # A batch must not be written for clients who have gone.
         gone = asyncio.wait([created for _, created in batch], return_when=asyncio.FIRST_COMPLETED)
         records, tickets = [own.record for own, _ in batch], [own.ticket for own, _ in batch]
-        found: Any = await first(self._registry.create_jobs(records, tickets, _bound), gone)
+        found: Any = await first(self._registry.create_jobs(records, tickets, bounds.most_unended), gone)
         for (_, created), own in zip(batch, found, strict=True) if isinstance(found, list) else ():
             if not created.done():
                 created.set_exception(own) if isinstance(own, InputError) else created.set_result(own)
@@ -197,11 +192,6 @@ class JobService:
         """A ledger that has already been silent is not waited for as long again."""
         silent_s = max(0.0, now() - self._registry.mirror.unconfirmed_since)
         return max(m.GATHER_S, m.VOUCH_S - silent_s)
-
-
-def _bound(record: JobRecord) -> int:
-    is_urgent = record.party.priority or record.change is not None
-    return MOST_UNENDED_JOBS + MORE_FOR_URGENT_JOBS * is_urgent
 
 
 async def _in_time(work: Awaitable[T], seconds: float) -> T:

@@ -4,6 +4,8 @@ from typing import Literal
 
 import msgspec
 
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.ports import Member, Request
@@ -16,6 +18,8 @@ GATHER_S, HOLD_S = 0.25, 1.25
 """How long a `Look` waits for a job to end, and for one that stands still to change."""
 VOUCH_S = 3.0
 """How long the leader waits for the ledger to confirm its copy. With the two above it is under 5 s."""
+UNLED_RETRY_S = 10.0
+"""For a client that finds the queue full, and no leader to say how fast it moves."""
 NO_LEDGER = "the nodes cannot reach the ledger"
 
 
@@ -105,11 +109,20 @@ class Submit(Request[Admission], frozen=True):
     record: JobRecord
     ticket: Ticket | None = None
 
+    async def carry_out(self, registry: Registry) -> Admission:
+        (found,) = await registry.create_jobs([self.record], [self.ticket], bounds.most_unended)
+        if isinstance(found, InputError):
+            raise found
+        return Admission.of(self.record, found) if found else Admission("full", UNLED_RETRY_S)
+
 
 class Withdraw(Request[Admission], frozen=True):
     """Makes a refusal final. An earlier attempt that is still on its way creates the job first, or never."""
 
     record: JobRecord
+
+    async def carry_out(self, registry: Registry) -> Admission:
+        return Admission.of(self.record, await registry.bar_job(self.record.id))
 
 
 class Amend(Request[JobRecord], frozen=True):
