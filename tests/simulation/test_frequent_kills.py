@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from elastic_cp.protocol.assignment import range_assignment
-from tests.simulation import users
+from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, request, training
 from tests.simulation.test_loading import requests
 from tests.simulation.test_range_assignment import play_reassigning
@@ -72,3 +72,17 @@ def test_a_nodes_blocks_add_their_counts_up_before_an_heir_gets_them():
         assert 0 < sum(each.caller.place is not each.callee for each in sums) <= 3
 
     play(story, World(0, 4))
+
+
+@pytest.mark.parametrize(("residual", "moves"), [(1.0, False), (1000.0, True)])
+def test_a_slow_machine_keeps_its_work_if_the_fit_ends_sooner_than_a_move_would(residual, moves, monkeypatch):
+    async def story(world, _):
+        job, slow = await training(world, exchanges=7, period_ms=600, method="sync"), followers(world)[0]
+        await asyncio.sleep(2)
+        slow.slowness = 3
+        record = await finished(world, job)
+        assert slow.machine in world.roster.slow
+        assert any("since m0 runs at" in event.text for event in record.events) == moves
+
+    monkeypatch.setattr(counting.Controller, "status", lambda _: {"residual": residual, "pass_seconds": 0.6})
+    play_reassigning(story)

@@ -80,17 +80,18 @@ class Pacing:
         is_uneven = USUAL_PACES[0] * tally.longest_s > usual_s or bool(controller.stragglers())
         self._uneven_steps = self._uneven_steps + 1 if is_uneven or self._members.speeds.paces else 0
         self._stepped.notify()
+        visited = sum(entries for entries, _ in tally.work.values())
+        pass_s = usual_s * self._layout.problem.totals.nnz / max(visited, 1)
+        is_ending = controller.plan.final or controller.plan.closes or not controller.plan.passes
+        periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
+        self._view.passes_left = 1 if is_ending else 1 + periods
+        self._view.pass_s = controller.status().get("pass_seconds", 0.0)
         if (gain := self._gain()) < range_assignment.LEAST_GAIN:
             return False
-        saving_s, visited = (
-            (1 - 1 / gain) * tally.longest_s,
-            sum(entries for entries, _ in tally.work.values()),
-        )
+        saving_s = (1 - 1 / gain) * tally.longest_s
         self._lost_s += saving_s
-        if self._is_preparing or controller.plan.final or not controller.plan.passes:
+        if self._is_preparing or is_ending:
             return False
-        pass_s = usual_s * self._layout.problem.totals.nnz / max(visited, 1)
-        periods = 1 + math.log(max(controller.status().get("residual", math.inf), 1), FALL_A_PERIOD)
         if self._newcomers() or (self._can_join and not self._is_slight):
             return periods * saving_s > COST_PASSES[True] * pass_s + fixed_cost_s(self._view)
         return min(periods * saving_s, self._lost_s) > COST_PASSES[False] * pass_s + fixed_cost_s(self._view)

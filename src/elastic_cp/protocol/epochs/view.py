@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import itertools
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass, field
@@ -411,6 +412,8 @@ class View:
         """The latest that was let through without them."""
         self.add_reading = 0
         """A checksum of an add's plan, so that a refresh which begins again finds its rows."""
+        self.passes_left, self.pass_s = math.inf, 0.0
+        """As the latest step foretells them, and the time of one on a usual node."""
         self.silent_disks: list[str] = []
         """The machines whose disks hold up a listing."""
         self._said: set[str] = set()

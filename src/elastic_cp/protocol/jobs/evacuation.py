@@ -21,6 +21,10 @@ WAITED_SHARE = 0.25
 FETCHING_SHARE = 0.25
 """Of a load's time, what it takes to fetch a stored block and refit its rows."""
 NEARLY_READ = 0.75
+MOVE_PASSES = 5.0
+"""What a move costs in training: fetching and refitting, and two rounds until convergence can be seen."""
+TRUSTED_FOR_MOVES = 3.0
+"""A forecast of the end is not believed once the machine has cost as much as so many moves."""
 
 
 def why_move(view: View, slow_for_s: float) -> str | None:
@@ -54,15 +58,22 @@ def why_move(view: View, slow_for_s: float) -> str | None:
 
 
 def _pays(view: View, machine: str, slow_for_s: float) -> bool:
-    """Among many nodes a move costs many steps, so the machine must first have cost the job as much.
+    """Whether the machine would hold up the passes that are left for longer than a move takes.
 
-    Only a plainly slow one interrupts the last save, since others would have to refit and score its slices.
+    Among many nodes it must first have cost as much, since it may recover. Only a plainly slow one interrupts
+    the last save, since others would have to refit and score its slices.
     """
     speed, phase = view.cluster.members.slow[machine], view.writer.phase
-    if phase == "save" and speed > PLAINLY_SLOW:
+    if phase not in ("train", "save") and not view.writer.record.warm_start:
+        return True  # Beside a search.
+    lost_s, cost_s = slow_for_s * (1 - speed), fixed_cost_s(view) + MOVE_PASSES * view.pass_s
+    if lost_s < fixed_cost_s(view) - COST_S:
         return False
-    is_beside_a_search = phase not in ("train", "save") and not view.writer.record.warm_start
-    return is_beside_a_search or slow_for_s * (1 - speed) >= fixed_cost_s(view) - COST_S
+    if phase == "save":
+        return speed <= PLAINLY_SLOW
+    if not view.pass_s or lost_s >= TRUSTED_FOR_MOVES * cost_s:
+        return True
+    return view.passes_left * view.pass_s * (1 / speed - 1) > cost_s
 
 
 def slow_workers(view: View) -> list[Member]:
