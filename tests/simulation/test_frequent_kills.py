@@ -77,8 +77,8 @@ def test_a_nodes_blocks_add_their_counts_up_before_an_heir_gets_them():
 @pytest.mark.parametrize(("residual", "moves"), [(1.0, False), (1000.0, True)])
 def test_a_slow_machine_keeps_its_work_if_the_fit_ends_sooner_than_a_move_would(residual, moves, monkeypatch):
     async def story(world, _):
-        job, slow = await training(world, exchanges=7, period_ms=600, method="sync"), followers(world)[0]
-        await asyncio.sleep(2)
+        job, slow = await training(world, exchanges=9, period_ms=600, method="sync"), followers(world)[0]
+        await asyncio.sleep(1)
         slow.slowness = 3
         record = await finished(world, job)
         assert slow.machine in world.roster.slow
