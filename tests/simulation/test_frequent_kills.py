@@ -5,6 +5,9 @@ import asyncio
 import pytest
 
 from elastic_cp.protocol.assignment import range_assignment
+from elastic_cp.protocol.load import grid_choice
+from elastic_cp.protocol.train import versions
+from elastic_cp.protocol.train.steps import Steps
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, holders, play, request, training
 from tests.simulation.test_loading import requests
@@ -86,3 +89,26 @@ def test_a_slow_machine_keeps_its_work_if_the_fit_ends_sooner_than_a_move_would(
 
     monkeypatch.setattr(counting.Controller, "status", lambda _: {"residual": residual, "pass_seconds": 0.6})
     play_reassigning(story)
+
+
+def test_among_many_nodes_a_loss_in_the_last_refit_costs_the_others_no_copies_or_sums(monkeypatch):
+    async def story(world):
+        job, lost = await users.submit(world, grid=(8, 1, 1), exchanges=4), followers(world)[:3]
+        await world.when(request("StageAndRead", at=lost[0]))
+        await users.until(world, lambda: refits)
+        for place in lost:
+            place.kill()
+        needless = [requests(world, kind) for kind in ("BackUp", "AddCounts")]
+        await finished(world, job)
+        assert not any(needless)
+        assert sum(epoch > 1 for epoch in ends) <= 3, "the late blocks' refits took a step each"
+
+    def noting(steps, blocks, decision, seal=Steps._seal, **how):
+        seal(steps, blocks, decision, **how)
+        refits.extend([True] * decision.plan.final)
+        ends.extend([steps._view.epoch.number] * how["final"])
+
+    refits, ends, world = [], [], World(0, 8)
+    world.limits += [(grid_choice, "FEW_NODES", 4), (versions, "FIRST_SAVE_AFTER_S", 1000.0)]
+    monkeypatch.setattr(Steps, "_seal", noting)
+    play(story, world)

@@ -166,10 +166,10 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Assignment
 
     A search takes as long on any blocks, so they stay whole until its end.
     """
-    if can_reassign(view) and (not is_searching or any(opened.ranges for opened in view.opened.values())):
+    holders = [node for node, opened in view.opened.items() if opened.ranges]
+    if can_reassign(view) and (holders or not is_searching) and not stays_whole(view, layout):
         whole, found = await copies.places(view, layout), await holdings.find(view, layout)
-        is_due = not stays_whole(view, layout) and _is_due(view, layout, whole, found)
-        if is_due and _fits(view, layout, found):
+        if _is_due(view, layout, whole, found) and _fits(view, layout, found):
             is_hurried = holdings.missing(layout, found) and view.writer.losses() > 1
             found = await with_the_missing(view, layout, whole, found)
             assigned = assigned_among(
@@ -177,7 +177,7 @@ async def place(view: View, layout: Layout, *, is_searching: bool) -> Assignment
             )
             return placed(view, layout, found, assigned, _memory(layout, assigned))
     await copies.place_blocks(view, layout, will_reassign=can_reassign(view) and is_searching)
-    if holders := [node for node, opened in view.opened.items() if opened.ranges]:
+    if holders:
         await view.each(holders, lambda _: m.DropRanges(view.epoch, is_assigned=False))
     return None
 

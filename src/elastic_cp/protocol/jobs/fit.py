@@ -202,7 +202,12 @@ class Fit:
         self.training = Training(controller, steps, versions)
         self._warm.is_training.set()
         steps.should_pause = functools.partial(pacing.is_assignment_due, controller)
-        handing_over = asyncio.ensure_future(inheritance.hand_over(view, layout, start, self._blocks_back))
+
+        async def hand_over() -> None:
+            if await steps.trains_on():
+                await inheritance.hand_over(view, layout, start, self._blocks_back)
+
+        handing_over = asyncio.ensure_future(hand_over())
         late = self._late_blocks(start, handing_over)
         stepping = every([handing_over, steps.run(versions.wants_pin, versions.take, late), asyncio.Future()])
         await first(versions.run(), stepping, pacing.beside_training(steps.paused, self._assignment))

@@ -89,8 +89,8 @@ class Inherit(Request[None], frozen=True):
 async def hand_over(view: View, layout: Layout, start: Start, blocks_back: asyncio.Event) -> None:
     """The coordinator's side. Afterwards each late block's counts are on its node."""
     late, snapshot, sharding = start.late, start.snapshot, layout.sharding
-    if not (late and snapshot.course) or (mass := snapshot.course.running.mass) is None or snapshot.has_ended:
-        return  # The next step takes whole counts, or no step follows.
+    if not (late and snapshot.course) or (mass := snapshot.course.running.mass) is None:
+        return  # The next step takes whole counts.
     if thinned_modes(layout.problem):
         await blocks_back.wait()  # Their entries say which rows they hold.
 

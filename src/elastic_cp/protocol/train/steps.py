@@ -32,6 +32,7 @@ from elastic_cp.protocol.core.tasks import Signal, every, now
 from elastic_cp.protocol.core.timeline import span
 from elastic_cp.protocol.epochs.messages import AsOf
 from elastic_cp.protocol.epochs.view import View
+from elastic_cp.protocol.load import grid_choice
 from elastic_cp.protocol.train import messages as m
 from elastic_cp.protocol.train.live_center import Start
 from elastic_cp.protocol.train.routes import heads, kept_shards
@@ -179,9 +180,14 @@ class Steps:
             for block in blocks
         ]
 
+    async def trains_on(self) -> bool:
+        """Waits until late blocks can join. False if only their last refit is left."""
+        await self._stepped.until(lambda: self._latest.has_ended or self._controller.takes_late_blocks)
+        return not self._latest.has_ended
+
     async def _let_in(self, late: LateBlocks) -> None:
         await late.are_ready
-        await self._stepped.until(lambda: self._latest.has_ended or self._controller.takes_late_blocks)
+        await self.trains_on()
         self._away.difference_update(late.blocks)
         self._controller.admit(late.blocks)
         nodes = sorted({node for block in late.blocks for node in self._touched[block]})
@@ -192,14 +198,14 @@ class Steps:
         await self._view.calls(orders)
 
     async def _until_refitted(self, blocks: Sequence[int], working: Awaitable[object]) -> None:
-        """Their final rows are copied to another machine, if the save has yet to wait for other blocks."""
+        """Their final rows are copied to another machine, if the save has yet to wait for other blocks.
+
+        Among many nodes those copies would delay it by far more than the one refit that they may spare.
+        """
         await working
         self._refitted.update(blocks)
-        if (
-            self._latest.has_ended
-            and not self._has_pinned_the_end
-            and len(self._refitted) < len(self.sequences)
-        ):
+        waits = not self._has_pinned_the_end and len(self._refitted) < len(self.sequences)
+        if self._latest.has_ended and waits and len(self._view.workers) <= grid_choice.FEW_NODES:
             self._outbox.put_nowait([call for block in blocks for call in self._backing_up(block)])
 
     def _backing_up(self, block: int) -> _Calls:
@@ -303,7 +309,9 @@ class Steps:
                 pinned(self._pin(tally.work))
 
     def _seal_at(self) -> float:
-        return now() if self._latest.has_ended else self._controller.seal_at(self._arrivals, now())
+        if not self._latest.has_ended:
+            return self._controller.seal_at(self._arrivals, now())
+        return now() if self._away.union(self._arrivals).issuperset(self._latest.unfinished) else math.inf
 
     def _allow_for_stalls(self) -> None:
         allowed_s, self._held_up_s = self._held_up_s, self._view.writer.held_up_s()
