@@ -51,13 +51,14 @@ def test_a_small_cluster_shares_a_lost_block_out_at_once():
 @pytest.mark.parametrize("fault", ["a loss before the first step", "a slow machine"])
 def test_a_large_cluster_does_not_wait_for_an_assignment_to_spare_one_node_a_second_block(fault, monkeypatch):
     async def story(world, assignments):
-        job, victim = await users.submit(world, exchanges=14, period_ms=300), followers(world)[0]
+        job, victim = await users.submit(world, exchanges=30, period_ms=300), followers(world)[0]
         works = requests(world, "Work")
         if fault == "a slow machine":
             await world.when(request("Ready"), lambda _: setattr(victim, "slowness", 8))
         else:
             await world.when(request("Serve"), lambda _: victim.kill())
-        await users.until(world, lambda: any(each.request.epoch.number > 1 for each in works))
+        epoch = world.records[job].epoch
+        await users.until(world, lambda: any(each.request.epoch.number > epoch for each in works))
         assert not assignments
         await finished(world, job)
 
