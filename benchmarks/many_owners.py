@@ -48,7 +48,8 @@ class Counted:
 
 
 def serve(notes: str, a_machine: int, scale: int) -> None:
-    placement.LARGE_SHARD_BYTES //= scale
+    owner_count = placement.owner_count
+    placement.owner_count = lambda nodes, blocks, size, mesh: owner_count(nodes, blocks, size * scale, mesh)
     touched_rows.LEAST_FLOATS //= scale
 
     def make_node(host):
