@@ -18,6 +18,6 @@ Cases: datasets-2, datasets-4, datasets-9, datasets-10, K13
 
 **Cost.** Without a key, a compressed file is now unpacked once more, beside its shuffle. The first add after an upgrade unpacks the stored ones that it lists, and makes a version. One that `94699a4e` stored, and that is compressed anew before that add, is still not known by its bytes. None of this was timed.
 
-**Still open.** With `--order COLUMN`, a row counts if its correction came first and was dropped. [Nothing can tell](../the-order-of-a-datasets-files.md#rows-that-have-left) it from a late row while a drop keeps nothing.
+**Still open.** With `--order COLUMN`, a row counts if its correction came first and was dropped. [Nothing can tell](../the-order-of-a-datasets-files.md#rows-that-have-left) it from a late row while a drop keeps nothing. The correction's file could be read again, as with `--order name`. But with a column any file that has lost rows may hold it, so every add would read the whole archive. Reading only those that sort later would spare that for dated names alone, and make the rows depend on which files an add names. Neither was built.
 
 **Tests.** `tests/cli/test_known_files.py` and `tests/upgrade/test_renamed_folders.py`.

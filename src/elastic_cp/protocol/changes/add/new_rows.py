@@ -12,6 +12,7 @@ from elastic_cp.protocol.changes.add import add_steps, file_checks, file_order
 from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.changes.verdicts import overlaps, spellings
+from elastic_cp.protocol.changes.verdicts.stored_ranges import Add
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.tasks import both
@@ -77,4 +78,4 @@ async def judge(
         await view.cluster.host.threads.compute(
             lambda: overlaps.refuse_stored_rows(new.name, inputs, earlier, counts)
         )
-    await spellings.refuse_two_spellings(view, intent.dataset, new, plan, inputs, earlier)
+    await spellings.refuse_two_spellings(view, Add(intent.dataset, new, plan, inputs, earlier))

@@ -18,10 +18,9 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.changes.verdicts.speller import merged, visit_cells
-from elastic_cp.protocol.changes.verdicts.stored_ranges import OfRange, ask_ranges
+from elastic_cp.protocol.changes.verdicts.stored_ranges import Add, OfRange, ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Request
-from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
@@ -29,7 +28,6 @@ from elastic_cp.protocol.load.spellings import not_vouched_for
 from elastic_cp.protocol.windows.parts import Parts
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
 from elastic_cp.tensor.labelling.pairs import Doubt, Probes, Search
-from elastic_cp.tensor.stored.range_rewrite import Plan
 
 
 class ShowPrecision(Request[np.ndarray], OfRange, frozen=True):
@@ -53,16 +51,8 @@ class FindCutKeys(Request[list[Probes]], OfRange, frozen=True):
     sought: Handout
 
 
-async def refuse(
-    view: View,
-    versions: tuple[DatasetRecord, DatasetRecord],
-    plan: Plan,
-    inputs: Inputs,
-    earlier: Sequence[Added],
-    search: Search,
-) -> None:
-    """`versions` are those before and after the add, and `earlier` the files of the first."""
-    (before, after), compute = versions, view.cluster.host.threads.compute
+async def refuse(view: View, add: Add, search: Search) -> None:
+    (before, after, plan, inputs, earlier), compute = add, view.cluster.host.threads.compute
 
     async def find(dataset: DatasetRecord, sought: CutKeys) -> tuple[Probes, ...]:
         request = partial(FindCutKeys, sought=await hand_out(view, view.blocks, sought))

@@ -3,7 +3,6 @@
 A spreadsheet may have made one of the two, so a fit of the files refuses it too.
 """
 
-from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -11,12 +10,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes.notes import Added
 from elastic_cp.protocol.changes.verdicts.speller import SearchSpellings, Sought, merged
-from elastic_cp.protocol.changes.verdicts.stored_ranges import Cuts, OfRange, ask_ranges, visit_rows
-from elastic_cp.protocol.core.datasets import DatasetRecord
+from elastic_cp.protocol.changes.verdicts.stored_ranges import Add, Cuts, OfRange, ask_ranges, visit_rows
 from elastic_cp.protocol.core.ports import Request
-from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import Handout, hand_out, received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
@@ -28,7 +24,6 @@ from elastic_cp.tensor.labelling.pairs import Doubt, Search, keeps_zeros_apart
 from elastic_cp.tensor.labelling.spellings import without_idle_zeros
 from elastic_cp.tensor.source import Mode, Seen
 from elastic_cp.tensor.stored.columns import FILE, columns_of, each
-from elastic_cp.tensor.stored.range_rewrite import Plan
 
 _PADDED = "^0[0-9]+$"
 _HAS_ZEROS = np.iinfo(np.uint16).max
@@ -43,15 +38,9 @@ class ShowZeros(Request[np.ndarray], OfRange, frozen=True):
     """The range of the files that are asked about."""
 
 
-async def refuse(
-    view: View,
-    versions: tuple[DatasetRecord, DatasetRecord],
-    plan: Plan,
-    inputs: Inputs,
-    earlier: Sequence[Added],
-) -> None:
+async def refuse(view: View, add: Add) -> None:
     """Earlier files are judged only by the add that first shows two such labels."""
-    (before, after), form = versions, plan.form
+    (before, after, plan, _, earlier), form = add, add.plan.form
     end = int(plan.file_of_piece.max()) + 1
     for number, mode in enumerate(form.schema.modes):
         if end <= len(earlier) or not _may_have_lost_zeros(mode, after.seen):
@@ -71,7 +60,7 @@ async def refuse(
                 label = str(padded.to_list()[places[at] - 1])
                 raise InputError(
                     f"column {mode.source!r}: dataset {after.name} would have {label!r} and "
-                    f"{label.lstrip('0') or '0'!r}, but {_name(first + at, plan, inputs, earlier)} has no "
+                    f"{label.lstrip('0') or '0'!r}, but {_name(first + at, add)} has no "
                     "leading zeros at all, so it may have lost them. Write them as the other files do, or "
                     "say --allow-overlap if its labels are right"
                 )
@@ -102,8 +91,8 @@ def _may_have_lost_zeros(mode: Mode, seen: Seen) -> bool:
     return is_bare and keeps_zeros_apart([mode], seen)
 
 
-def _name(number: int, plan: Plan, inputs: Inputs, earlier: Sequence[Added]) -> str:
-    if number < len(earlier):
-        return earlier[number].name(number)
-    source, _ = shuffle_steps.pieces_of(inputs)[int(np.argmax(plan.file_of_piece == number))]
+def _name(number: int, add: Add) -> str:
+    if number < len(add.earlier):
+        return add.earlier[number].name(number)
+    source, _ = shuffle_steps.pieces_of(add.inputs)[int(np.argmax(add.plan.file_of_piece == number))]
     return source.file.path

@@ -7,19 +7,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes.notes import Added
-from elastic_cp.protocol.changes.verdicts import cut_times, lost_zeros
-from elastic_cp.protocol.changes.verdicts.speller import (
-    FindPaddedHours,
-    SearchSpellings,
-    ShowSigns,
-    Sought,
-    merged,
-)
-from elastic_cp.protocol.changes.verdicts.stored_ranges import ask_ranges
+from elastic_cp.protocol.changes.verdicts import cut_times, lost_zeros, speller
+from elastic_cp.protocol.changes.verdicts.stored_ranges import Add, ask_ranges
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Member, Refused
-from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.tensor.labelling.numerals import of_key
@@ -29,7 +20,6 @@ from elastic_cp.tensor.labelling.styles import FULL_CLOCK, SHORT_CLOCK
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.source import Mode, Schema, Seen
 from elastic_cp.tensor.stored.columns import stored_form
-from elastic_cp.tensor.stored.range_rewrite import Plan
 
 FEWEST_PROBES = 64
 
@@ -38,7 +28,7 @@ async def stored_signs(
     view: View, dataset: DatasetRecord, form: RowFormat, nodes: Sequence[Member] = ()
 ) -> Seen:
     """For a dataset whose readers did not report them all."""
-    found = await ask_ranges(view, dataset.tile_files, form, ShowSigns, nodes)
+    found = await ask_ranges(view, dataset.tile_files, form, speller.ShowSigns, nodes)
     return Seen(numerals=frozenset().union(*found))
 
 
@@ -60,28 +50,22 @@ async def with_stored_clocks(view: View, dataset: DatasetRecord, schema: Schema,
             return column
         if styles - {FULL_CLOCK} != {SHORT_CLOCK}:
             return replace(column, pads_hours=styles == {FULL_CLOCK})
-        padded = await ask_ranges(view, dataset.tile_files, form, FindPaddedHours, nodes)
+        padded = await ask_ranges(view, dataset.tile_files, form, speller.FindPaddedHours, nodes)
         return replace(column, unpads_hours=not any(at in own for own in padded))
 
     return replace(schema, key=tuple([await spelled(*own) for own in enumerate(schema.key)]))
 
 
-async def refuse_two_spellings(
-    view: View,
-    before: DatasetRecord,
-    after: DatasetRecord,
-    plan: Plan,
-    inputs: Inputs,
-    earlier: Sequence[Added],
-) -> None:
+async def refuse_two_spellings(view: View, add: Add) -> None:
     """The nodes search the rows of the next version, if the signs of its files allow a pair."""
+    before, after, plan, *_ = add
     due = searches(plan.form.schema, after.seen, max(FEWEST_PROBES, PROBES_AT_HAND // plan.form.grid.blocks))
     with advice_for_later_adds(before):
         await _search(view, after, plan.form, [search for search in due if not search.tick])
     for search in (search for search in due if search.tick):
-        await cut_times.refuse(view, (before, after), plan, inputs, earlier, search)
+        await cut_times.refuse(view, add, search)
     if not view.spec.options.allow_overlap:
-        await lost_zeros.refuse(view, (before, after), plan, inputs, earlier)
+        await lost_zeros.refuse(view, add)
 
 
 @contextmanager
@@ -105,7 +89,7 @@ async def _search(view: View, dataset: DatasetRecord, form: RowFormat, due: list
     probes: tuple[Probes, ...] = ()
     for step, own in enumerate([due, [search for search in due if search.mode is not None]]):
         if own:
-            common = await hand_out(view, view.blocks, Sought(tuple(own), probes))
-            request = partial(SearchSpellings, step=step, sought=common)
+            common = await hand_out(view, view.blocks, speller.Sought(tuple(own), probes))
+            request = partial(speller.SearchSpellings, step=step, sought=common)
             found = await ask_ranges(view, dataset.tile_files, form, request)
-            probes = await view.cluster.host.threads.compute(partial(merged, found))
+            probes = await view.cluster.host.threads.compute(partial(speller.merged, found))

@@ -2,12 +2,14 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from typing import TypeAlias, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 
-from elastic_cp.protocol.core.datasets import TileFile
+from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.core.datasets import DatasetRecord, TileFile
 from elastic_cp.protocol.core.ports import Epoch, Member, Request
+from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import View
@@ -15,12 +17,22 @@ from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import LocatedTiles, Parts, rows_between
 from elastic_cp.tensor.scatter.row_format import RowFormat
 from elastic_cp.tensor.stored.file_reader import Cut, OpenFile, cuts_of, rows_like, steps
-from elastic_cp.tensor.stored.range_rewrite import STEP_ROWS
+from elastic_cp.tensor.stored.range_rewrite import STEP_ROWS, Plan
 from elastic_cp.tensor.stored.rows import bounds
 
 T = TypeVar("T")
 Cuts: TypeAlias = Iterable[tuple[OpenFile, Cut]]
 ROWS_READ_AT_ONCE = 1 << 21
+
+
+class Add(NamedTuple):
+    """One whose files are written, with the versions around it and the `earlier` input files."""
+
+    before: DatasetRecord
+    after: DatasetRecord
+    plan: Plan
+    inputs: Inputs
+    earlier: Sequence[Added]
 
 
 class OfRange(msgspec.Struct, frozen=True, eq=False):
