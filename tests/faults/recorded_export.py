@@ -48,13 +48,13 @@ class TracedControl(Control):
         self._seen(record := await super().job(job))
         return record
 
-    async def _write(self, request):
+    async def _write(self, request, *more):
         if self.tap.trace is None:
-            return await super()._write(request)
+            return await super()._write(request, *more)
         key = request.edit.key if isinstance(request.edit, HoldVersion) else None
         swap = {"t": self.tap.now(), "replaces": None, "adds": key, "holds": {key: None} if key else {}}
         self.tap.trace["swaps"].append(swap)
-        self._seen(record := await super()._write(request))
+        self._seen(record := await super()._write(request, *more))
         swap["replaces"] = revision_of(record) - 1 - record.writes[::-1].index(request.token)
         while self.tap.trace["reads"] and "linger" in self.tap.switches:
             await asyncio.sleep(0.05)
