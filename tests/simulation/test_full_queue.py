@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+from datetime import date
 
 import pytest
 
 from elastic_cp.errors import Busy
 from elastic_cp.protocol.core import bounds
+from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.epochs.allocation import Allocation
 from tests.simulation import users
-from tests.simulation.scenarios import followers, stalled
+from tests.simulation.scenarios import finished, followers, stalled
+from tests.simulation.test_datasets import play
 from tests.simulation.test_full_disks import small_jobs
 from tests.simulation.world import World
 
@@ -56,6 +59,27 @@ def test_without_a_second_machine_the_queue_shows_it_and_spends_no_epoch():
         await users.until(world, lambda: world.records[jobs[-1]].state == "queued")
 
     small_jobs(4).run(story)
+
+
+def test_a_change_far_back_in_its_datasets_line_costs_no_listing_and_no_write(plant):
+    listings = []
+
+    @plant(Registry, "unended_jobs")
+    def counted(read, registry):
+        listings.append(None)
+        return read(registry)
+
+    async def story(world, taps):
+        world.wires.delays.append(lambda flight: flight.kind == "Open" and 3.0)
+        jobs = [await taps.drop(date(2025, 3, 4)) for _ in range(60)]
+        await asyncio.sleep(1)
+        listings.clear()
+        await asyncio.sleep(5)
+        assert len(listings) < 4 * 5 * 12
+        world.wires.delays.clear()
+        assert len((await finished(world, jobs[-1])).events) < 20
+
+    play(story)
 
 
 def with_a_full_queue(story):

@@ -4,13 +4,14 @@ import asyncio
 
 from elastic_cp.protocol.access import sights
 from tests.simulation import users
+from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, play, training
 from tests.simulation.world import World
 
 LISTING_S = 60.0
 
 
-def with_a_slow_listing(story):
+def with_a_slow_listing(story, world=None):
     """The story gets the ids of a job that has converged and of one that was cancelled."""
 
     async def whole(world):
@@ -27,7 +28,7 @@ def with_a_slow_listing(story):
         await story(world, done, cancelled)
         world.ledger.request = send
 
-    play(whole, World(0))
+    play(whole, world or World(0))
 
 
 async def replace_the_leader(world):
@@ -42,6 +43,7 @@ def test_jobs_go_on_and_begin_before_the_history_is_read():
         running, since = await training(world), await replace_the_leader(world)
         await finished(world, running)
         await finished(world, await users.submit(world, exchanges=2))
+        await finished(world, await taps.add(sorted(taps.feed.files)[:1]))
         assert (await sights.look(world.control, done)).record.state == "converged"
         nodes = await world.control.nodes()
         assert all(node.catching_up for node in nodes) and world.now - since < LISTING_S / 2
@@ -49,7 +51,8 @@ def test_jobs_go_on_and_begin_before_the_history_is_read():
         assert not any(node.catching_up for node in await world.control.nodes())
         assert [record.id for record in await users.jobs(world)] == list(world.records)
 
-    with_a_slow_listing(story)
+    taps = Taps(world := World(0))
+    with_a_slow_listing(story, world)
 
 
 def test_a_restarted_job_is_found_and_a_deleted_one_does_not_return():

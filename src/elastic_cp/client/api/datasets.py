@@ -211,11 +211,11 @@ class Dataset:
         self._run(delete_dataset(self._control, self.name, keeps_erasures=not forget_erasures))
 
     def show(self) -> DatasetFacts:
-        jobs, _ = self._run(self._control.registry.readable_jobs())  # First, so that no change falls between.
+        jobs = self._run(self._control.registry.unended_jobs())  # First, so that no change falls between.
         changing = {
             job.id: kind_of_change(job.spec.add or job.spec)
             for job in traces.changes_of(self.name, jobs.values())
-            if job.spec and job.change and not (job.ended or job.is_committed or job.change.dry_run)
+            if job.spec and job.change and not (job.is_committed or job.change.dry_run)
         }
         record, state = self._run(dataset_state(self._control, self.name))
         if erasing := [job for job in changing if changing[job] == "erase"]:

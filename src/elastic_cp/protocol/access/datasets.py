@@ -54,10 +54,10 @@ async def delete_dataset(control: Control, name: str, *, keeps_erasures: bool = 
             raise InputError(f"dataset {name} was made after this was asked, so it is not deleted")
         return record
 
-    jobs, _ = await control.registry.readable_jobs()
+    jobs = await control.registry.unended_jobs()
     meant(await control.registry.dataset(name))  # So none of those jobs is of a later dataset.
     for job in traces.changes_of(name, jobs.values()):
-        if job.change and not job.ended:  # An add would begin a new dataset.
+        if job.change:  # An add would begin a new dataset.
             with contextlib.suppress(InputError):
                 await control.amend(job.id, Cancel(control.wall_clock(), job.restarts), control.unspent)
     await _until_readers_have_begun(control, name)
@@ -69,7 +69,7 @@ async def delete_dataset(control: Control, name: str, *, keeps_erasures: bool = 
 async def _until_readers_have_begun(control: Control, name: str) -> None:
     """A job takes its version in its first epoch, which follows its submission at once."""
     deadline = now() + READERS_BEGIN_WITHIN_S
-    for job, listed in (await control.registry.readable_jobs())[0].items():
+    for job, listed in (await control.registry.unended_jobs()).items():
         record = listed if listed.spec and listed.spec.inputs == (PREFIX + name,) else None
         while record and not (record.ended or record.uploading or await control.registry.inputs(record)):
             if now() > deadline:

@@ -1,6 +1,7 @@
 """One change of a dataset at a time, in the order of submission. `core/datasets.py` has the rules."""
 
 import asyncio
+import itertools
 import secrets
 from collections.abc import Collection
 from datetime import timedelta
@@ -23,6 +24,8 @@ from elastic_cp.protocol.storage.messages import AwaitCopies
 from elastic_cp.tensor.stored.erasures import SALT_BYTES
 
 LOOK_EVERY_S = 0.25
+NEAR_THE_FRONT, FAR_BACK_S = 8, 1.0
+"""A change with more before it looks more rarely, and only at those, so that a long line is no square."""
 QUEUE_STALLS_AFTER_S = 3.0
 """The recovery of a job ahead is no stall of those that wait for it."""
 REMEMBERED_CHANGES = 64
@@ -36,6 +39,8 @@ async def await_turn(cluster: Cluster, writer: JobWriter) -> None:
     while ahead := await change_ahead(cluster, writer.record):
         state: State = "queued"
         text = f"waiting for job {ahead.id}, which changes the same dataset"
+        if is_far_back := bool(_far_ahead(cluster, writer.record)):
+            text = "waiting for earlier jobs, which change the same dataset"
         if ahead.state != "stalled":
             moved_at = now()
         elif now() - moved_at >= QUEUE_STALLS_AFTER_S:
@@ -44,7 +49,7 @@ async def await_turn(cluster: Cluster, writer: JobWriter) -> None:
             writer.enter(QUEUE_PHASE)
             await writer.write(lambda record: writer.noted(replace(record, state=state, reason=text), text))  # noqa: B023
             said = text
-        await asyncio.sleep(LOOK_EVERY_S)
+        await asyncio.sleep(FAR_BACK_S if is_far_back else LOOK_EVERY_S)
     writer.enter(phase)
     if said:
         await writer.write(lambda record: replace(record, state="queued", reason=None))
@@ -54,18 +59,28 @@ async def change_ahead(cluster: Cluster, record: JobRecord) -> JobRecord | None:
     """The job that has the claim never waits. One that waits for an upload or a change lets others pass."""
     if (name := _changed_by(record)) is None:
         return None
-    jobs, _ = await cluster.registry.readable_jobs()
-    rivals = [
-        job
-        for job, own in jobs.items()
-        if _changed_by(own) == name and not (own.ended or own.uploading or cluster.holds_back(job))
-    ]
+    if far := _far_ahead(cluster, record):
+        return far
+    jobs = await cluster.registry.unended_jobs()
+    rivals = [job for job, own in jobs.items() if _is_in_line(cluster, own, name)]
     if set(rivals) <= {record.id}:
         return None
     dataset = await cluster.registry.dataset(name)
     holder = dataset.claimed_by.job if dataset and dataset.claimed_by else None
     ahead = holder if holder in rivals else rivals[0]
     return None if ahead == record.id else jobs[ahead]
+
+
+def _is_in_line(cluster: Cluster, job: JobRecord, dataset: str | None) -> bool:
+    return _changed_by(job) == dataset and not (job.uploading or cluster.holds_back(job.id))
+
+
+def _far_ahead(cluster: Cluster, record: JobRecord) -> JobRecord | None:
+    """The first in line, if many are before a change that has never begun, and so has no claim."""
+    name, jobs = _changed_by(record), () if record.epoch else cluster.unended.values()
+    earlier = (own for own in jobs if own.turn < record.turn and _is_in_line(cluster, own, name))
+    found = list(itertools.islice(earlier, NEAR_THE_FRONT + 1))
+    return found[0] if len(found) > NEAR_THE_FRONT else None
 
 
 def without_room(change: Change, reason: str) -> str:

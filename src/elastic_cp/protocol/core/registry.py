@@ -353,18 +353,22 @@ class Registry:
         return list(records.values())
 
     async def readable_jobs(
-        self, among: Iterable[str] | None = None
+        self, unended_and: Collection[str] | None = None
     ) -> tuple[dict[str, JobRecord], dict[str, str]]:
-        """By id and in that order; and why the others cannot be decoded."""
-        records, unreadable = await self._read_all("jobs/", JobRecord, among)
+        """By id and in that order; and why the others cannot be decoded.
+
+        With ids, ended jobs may be left out, except for those.
+        """
+        records, unreadable = await self._read_all("jobs/", JobRecord, unended_and)
         records.sort(key=lambda record: record.place)
         return {record.id: record for record in records}, unreadable
 
-    async def recent_jobs(self) -> list[str] | None:
-        """The ids of all that have not ended, and of a few that have. None if the ledger has no such list."""
-        return await self._read("unended", list[str])
+    async def unended_jobs(self) -> dict[str, JobRecord]:
+        """The readable ones. It costs as little beside a long history."""
+        records, _ = await self.readable_jobs(unended_and=())
+        return {job: record for job, record in records.items() if not record.ended}
 
-    async def shorten_recent_jobs(self, longer_than: int) -> None:
+    async def shorten_the_list(self, longer_than: int) -> None:
         """For a leader. A client that writes without one takes the list's length for the queue's."""
 
         async def plan(draft: _Draft) -> None:
@@ -746,14 +750,16 @@ class Registry:
         return cast(T, self._decoded[key][1])
 
     async def _read_all(
-        self, prefix: str, kind: type[RecordT], among: Iterable[str] | None = None
+        self, prefix: str, kind: type[RecordT], unended_and: Collection[str] | None = None
     ) -> tuple[list[RecordT], dict[str, str]]:
-        keys = None if among is None else [prefix + name for name in among]
-
         async def attempt() -> Mapping[str, Entry]:
-            if (mirror := self._mirror) is None:
+            if mirror := self._mirror:
+                await mirror.confirm(mirror.moment())
+            keys = None
+            if unended_and is not None and (listed := await self._peek("unended")):
+                keys = [prefix + job for job in dict.fromkeys([*decode(listed, list[str]), *unended_and])]
+            if mirror is None:
                 return await (self._ledger.scan(prefix) if keys is None else read_all(self._ledger, keys))
-            await mirror.confirm(mirror.moment())
             return dict(await mirror.listing(prefix)) if keys is None else await mirror.peek_all(keys)
 
         records, unreadable, rest_at = dict[str, RecordT](), dict[str, str](), 0

@@ -120,6 +120,8 @@ class Cluster:
     holds_back: Callable[[str], bool]
     is_ready_for: Callable[[str], Awaitable[bool]]
     """Both take a job, as in `jobs/erasing_again.py`."""
+    unended: Mapping[str, JobRecord]
+    """As the leader last knew them."""
     last_copies: LastCopies = field(default_factory=LastCopies)
     counting_until: dict[str, float] = field(default_factory=dict)
     """By node, when it should have counted the cells that jobs have asked of it."""

@@ -298,15 +298,10 @@ class Catalog:
                 registry.rollback(), registry.readable_datasets()
             )
             found, losses, of_mirror = dict[str, JobRecord](), list[str](), mirror.generation
-            among: list[str] | None = None
-            if reads_jobs := of_mirror != self._generation or self._has_fetched_all > self.is_whole:
+            reads_all = self._has_fetched_all
+            if reads_jobs := of_mirror != self._generation or reads_all > self.is_whole:
                 before = dict(self.records)
-                if (
-                    not (self._has_fetched_all or self.is_whole)
-                    and (recent := await registry.recent_jobs()) is not None
-                ):
-                    among = list(dict.fromkeys([*recent, *before]))
-                found, self.unreadable = await registry.readable_jobs(among)
+                found, self.unreadable = await registry.readable_jobs(None if reads_all else before)
                 for job in await registry.deleted_among(job for job in before.copy() if job not in found):
                     found[job] = JobRecord.of_deleted(job)
                     del before[job]
@@ -334,7 +329,7 @@ class Catalog:
             if reads_jobs:  # Strays may have been deleted.
                 self._asked_about.difference_update(await registry.deleted_among(sorted(self._asked_about)))
                 self.sweep_again()
-                self.is_whole |= among is None
+                self.is_whole = reads_all
             self.is_ready, self._scan_began_at, self._scan_began_in = True, began, generation
             self._generation = of_mirror
             self.changed.notify()
