@@ -71,6 +71,6 @@ Only the last would change the order of the wait.
 
 ## What stands in the way
 
-- **A new leader reads every kept record before it starts a job.** Pages now grow from 16 records to hundreds, and the figure above has that. An index of the unended jobs would let it start at once, but sweeps and the check for a ledger that has gone back rely on the whole list.
+- **A new leader reads every kept record before it starts a job.** Pages now grow from 16 records to hundreds, and the figure above has that. An index of the unended jobs would let it start at once, but sweeps and the check for a ledger that has gone back rely on the whole list. [It has been built since](the-list-of-unended-jobs.md).
 - **With that history etcd took 456 ms a job, against 96.** The cause was not found.
 - **Analysts beside a dataset's refresh were not measured,** nor anything at the targets' own scale of eight quiet cores.

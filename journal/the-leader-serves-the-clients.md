@@ -6,7 +6,7 @@ Clients used to swap their records in the ledger, and poll it. With 200 clients 
 
 - **The leader keeps a copy of the records** (`core/mirror.py`). Every write of a job or a dataset also changes one key, `head`. One read of that key vouches for all reads that wait. So an answer is never stale, and a silent ledger shows. [An earlier attempt](bugs/a-burst-of-clients-waits-for-minutes.md) hid that stall.
 - **Other writers set `head` without comparing it.** A swap would starve a distant client behind a busy leader.
-- **A client uses the ledger itself** while no leader vouches for it, no node runs, or a write is 10 s overdue. The bound on the queue is not enforced then.
+- **A client uses the ledger itself** while no leader vouches for it, no node runs, or a write is 10 s overdue. The bound on the queue was not enforced then, which [is mended](bugs/a-long-queue-under-faults.md).
 - **A deleted job is an id on a page for its hour.** A node deletes files only for such an id. A watermark was rejected: after the ledger has gone back, it would cover jobs that were only lost. A tombstone that goes once all nodes have swept was rejected too, since an old disk can return.
 - **An ended job with all its copies is settled**, and costs nothing until it is written or the nodes change. Sweeps carry only what has changed.
 - **A job's end no longer runs the garbage collector.** It gets 0.5% of the time, unless memory has grown by 64 MB.

@@ -32,3 +32,16 @@ A starting machine still calls the ledger, since its cluster file names nobody e
 **What went wrong.** After a split, the larger side's new leader gave its lease up in three of six seeds. The last leader had entered its followers as absent, and those who were no candidates found it too late. A new leader now calls the absent nodes that would speak to it.
 
 `tests/simulation/test_candidates.py` counts the callers among 40 machines, also with the leader or the ledger lost.
+
+## The minute, later
+
+If the leader and its candidates could not reach the ledger while other nodes could, a takeover needed a minute. No node can tell that from an outage of the ledger without calling it.
+
+| Option | Result |
+|---|---|
+| In an outage, the other nodes try the ledger in turn, one a second. | Written and taken out unmeasured. It breaks the test that they leave a failed ledger alone. |
+| **One node of each ledger host is a candidate.** A ledger that serves anyone has a majority of its hosts, and a node reaches the member on its own machine. | Among 40 simulated machines, of which only two ledger hosts reach the ledger, one of them leads within 10 s. Before, none did. |
+
+Those nodes speak to the leader directly, in the tree of heartbeats only. On a large cluster they are the ones that get no block, so the next leader often has none either.
+
+The minute is left where the ledger's hosts run no nodes, and a fault cuts six machines in all zones off from them while it spares others.

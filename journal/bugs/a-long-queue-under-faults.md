@@ -11,18 +11,18 @@ Cases: limits-2, limits-3, limits-4
 
 **Cause.** There were two ways in. A client whose leader was late also committed its job to the ledger itself, without a count. Both ways ran at once, "since the request is safe to repeat". A repeat is safe only if every attempt would decide alike, and with a bound they do not.
 
-**Fix.** The client's own way is deleted, and a submission waits for a leader. That was not enough, as we had first thought:
+**Fix.** Both ways now make the same transaction, and it has the count.
 
-- A deposed leader may still write, and counted with an old list. So the count is now a part of the transaction that creates the job, which fails if anyone has added a job since.
-- A client repeats its request at the next leader. The first attempt may still lie in a paused leader's socket when the second is refused. So a client that has made more than one attempt withdraws them before it raises `Busy`. That enters the id as deleted, unless the job exists by then, and is then the answer.
+- The ledger keeps [a list of the unended jobs](../the-list-of-unended-jobs.md). A job is created only if that list has room, and only if nobody has written it since it was counted. So a deposed leader cannot pass the bound either.
+- A refusal speaks only for one attempt. Another may be on its way to the ledger, or lie in a paused leader's socket. So a client that has made more than one withdraws them before it raises `Busy`. That enters the id as deleted, unless the job exists by then, and is then the answer.
 
-| Rejected | Why |
+| Tried or weighed | Why not |
 |---|---|
-| Both ways, with a count that every job's end lowers | All ends would write one key, so none could share a transaction. The two ways could still disagree. |
-| The client's way only if no node runs | A client that is cut off from the nodes cannot tell that from none running. |
-| The leader enters every refused id | A crowd that is being refused would write to the ledger as fast as it can ask. |
+| One way in: a submission waits for a leader. It was built first, at `57377f31`. | 23 tests failed, and rightly. A job that is submitted while the nodes are down or cut off from the ledger is promised to show as stalled, and to run later. It also did not end the ghost, since a request is repeated at the next leader. |
+| A count that every job's end lowers | All ends would write one key, so no two could share a transaction. |
+| The leader enters every refused id as deleted | A crowd that is being refused would write to the ledger as fast as it can ask. |
 
-**Cost.** While nobody leads, a submission shows a stall, and fails after its stall timeout or a minute. It used to be queued. Cancelling and deleting still work without a node, since any two attempts at those decide alike.
+**Cost.** A submission also writes the list, which has up to 1,100 ids. **A restart is not refused,** so restarted jobs can pass the bound. They count against later submissions.
 
 ## One failure of the leader stopped a long queue
 
@@ -34,10 +34,15 @@ Cases: limits-2, limits-3, limits-4
 
 - Jobs enter the line twelve at a time (`epochs/entrance.py`), whether they come from a takeover, a stall or a burst. A job that has had its turn does not wait.
 - A job that finds its turn far off sleeps at once. Before, it stayed awake until the next sorting, up to 0.2 s later.
+- A job that enters wakes only the waiting jobs behind it.
 - Without a second machine a waiting job keeps its place and shows the reason. The sleepers copy it.
 
 The report's remedy was to start inherited jobs asleep. We did not build that: a job sleeps behind one of its own size, and an inherited job's size is unknown until it has looked. So a small job would have slept behind a large one that it may pass.
 
 **Measured** with four machines on four cores of a busy host, and 966 jobs queued. After the kill there was one change of leader, and the first job ended within 2 s. Ten had ended after 10 s, and 26 after 20. The leader's loop was busy for about 60% of the first 10 s, in which it goes through the queue.
 
-**Tests.** `tests/simulation/test_full_queue.py`. The test of a refused job used to mend its cut when the client's own commit was sent. There is no such commit now, so the cut also mends after 10 s. A test in `test_tickets.py` holds a submission back at the method that now sends it.
+## A dataset's line of changes was a square too
+
+Found by reading. Each waiting change listed all kept jobs four times a second, and wrote its record whenever the first in line ended. In the simulator, 60 drops made 1,107 listings in 5 s. Now only the first nine list the jobs, and only the unended ones. The others look at the leader's memory once a second.
+
+**Tests.** `tests/simulation/test_full_queue.py`.

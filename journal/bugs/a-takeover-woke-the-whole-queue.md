@@ -18,6 +18,6 @@ Cases: none
 
 All ran on four cores of a host with a load of 33 to 85, for 40 s, and every answer was right. The lower rates are unexplained. Without a kill, 20 clients got 150 and 105 jobs a minute before, and 160 and 125 after, at 5 to 13% less processor time for each job.
 
-**What is left.** A new leader still lets each waiting job look two or three times before it first sleeps. That took 0.7 s for 190 jobs, and grows with their square.
+**What was left.** A new leader still let each waiting job look two or three times before it first slept, which grew with their square. [That is mended](a-long-queue-under-faults.md).
 
 **Tests.** `tests/simulation/test_long_queue.py`. The last of 60 jobs looked 11 and 5 times, under a takeover and under full disks, and now looks three times at most.

@@ -43,13 +43,16 @@ def test_jobs_go_on_and_begin_before_the_history_is_read():
         running, since = await training(world), await replace_the_leader(world)
         await finished(world, running)
         await finished(world, await users.submit(world, exchanges=2))
-        await finished(world, await taps.add(sorted(taps.feed.files)[:1]))
+        added = await finished(world, await taps.add(sorted(taps.feed.files)[:1]))
+        await world.control.delete(added.id)
         assert (await sights.look(world.control, done)).record.state == "converged"
         nodes = await world.control.nodes()
         assert all(node.catching_up for node in nodes) and world.now - since < LISTING_S / 2
         await asyncio.sleep(LISTING_S)
         assert not any(node.catching_up for node in await world.control.nodes())
-        assert [record.id for record in await users.jobs(world)] == list(world.records)
+        assert [record.id for record in await users.jobs(world)] == [
+            job for job in world.records if job != added.id
+        ]
 
     taps = Taps(world := World(0))
     with_a_slow_listing(story, world)

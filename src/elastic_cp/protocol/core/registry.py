@@ -755,9 +755,7 @@ class Registry:
         async def attempt() -> Mapping[str, Entry]:
             if mirror := self._mirror:
                 await mirror.confirm(mirror.moment())
-            keys = None
-            if unended_and is not None and (listed := await self._peek("unended")):
-                keys = [prefix + job for job in dict.fromkeys([*decode(listed, list[str]), *unended_and])]
+            keys = None if unended_and is None else await self._unended_keys(unended_and)
             if mirror is None:
                 return await (self._ledger.scan(prefix) if keys is None else read_all(self._ledger, keys))
             return dict(await mirror.listing(prefix)) if keys is None else await mirror.peek_all(keys)
@@ -772,6 +770,11 @@ class Registry:
             if known is not self._decoded.get(key) and (rest_at := rest_at + 1) % DECODED_AT_ONCE == 0:
                 await asyncio.sleep(0)  # A leader must go on answering heartbeats.
         return await self._rightly_placed(records, kind), unreadable
+
+    async def _unended_keys(self, more: Iterable[str]) -> list[str] | None:
+        if (listed := await self._peek("unended")) is None:
+            return None
+        return [f"jobs/{job}" for job in dict.fromkeys([*decode(listed, list[str]), *more])]
 
     async def _rightly_placed(self, listed: dict[str, RecordT], kind: type[RecordT]) -> list[RecordT]:
         """A record counts only under its own key, where reads and writes find it."""
