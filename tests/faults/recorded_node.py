@@ -314,7 +314,8 @@ class RecordedNode(Node):
             touched_rows.LEAST_FLOATS, touched_rows.is_sparse = 0, lambda *_: True
         if rows := int(os.environ.get("FAULTS_ROWS_A_NODE", 0)):
             allocation.ROWS_A_NODE, range_assignment.LEAST_ENTRIES = rows, rows // 2
-            range_assignment.is_put_off = lambda *_: False  # A held job would never get to its assignment.
+            # A held job would never get to its assignment.
+            range_assignment.is_put_off = range_assignment.stays_whole = lambda *_: False
         self._pace_s = float(os.environ.get("FAULTS_PACE_S", 0))
         self._slow_export_s = float(os.environ.get("FAULTS_SLOW_EXPORT_S", 0))
         self._random = random.Random(host.me.id)
