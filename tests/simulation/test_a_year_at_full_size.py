@@ -116,6 +116,9 @@ class Leader:
     async def calls(self, calls):
         return [await self.call(*call) for call in calls]
 
+    async def total(self, calls):
+        return (await self.calls(calls))[0]
+
     async def each(self, nodes, request):
         """The tree carries one request for all."""
         return await self.call(nodes[0], request(nodes[0]))

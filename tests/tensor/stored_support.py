@@ -65,6 +65,7 @@ class HeldDataset:
         threads = SimpleNamespace(compute=_at_once, quick=_at_once)
         self.host = SimpleNamespace(me=ME, disk=self, threads=threads, pools=None)
         self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, None, 3.0
+        self.by_id = {ME.id: ME}
         self.store = self.peers = self.cluster = self
         self.late = SimpleNamespace(unsaved={})
         self.opened = SimpleNamespace(replica_holders=(), copies=2)
@@ -222,6 +223,10 @@ class HeldDataset:
     async def calls(self, calls):
         return [await self.call(*call) for call in calls]
 
+    async def total(self, calls):
+        self._replies = await self.calls(calls)
+        return calls[0][1].add(self._replies)
+
     def _ask(self, options):
         inputs, options = window_of("taps", self.record, InputOptions.for_new_job(options))
         inputs = readable(inputs, self.inventory)
@@ -251,7 +256,7 @@ class HeldDataset:
         change = Change(dataset="taps", erases=erases, salt=record.salt)
         names, _ = asyncio.run(write_steps.find_erased(self, record, plan, change))
         names, tombstoned = ((), names) if tombstones else (names or cleared, ())
-        files, lost, replies = asyncio.run(
+        files, lost, reply = asyncio.run(
             write_steps.write(
                 self,
                 record,
@@ -262,7 +267,7 @@ class HeldDataset:
                 erases=bool(erases),
             )
         )
-        rows, dropped = record.rows, write_steps.dropped_rows(record, plan, replies)
+        replies, rows, dropped = self._replies, record.rows, write_steps.dropped_rows(record, plan, reply)
         record = files_read_again.after(
             record, again, self.first_day, max(own.counts.dropped_from for own in replies)
         )
@@ -270,7 +275,7 @@ class HeldDataset:
             record,
             tile_files=tuple(files),
             lost_files=lost.files,
-            rows_by_day=write_steps.rows_by_day(record, plan, replies),
+            rows_by_day=write_steps.rows_by_day(record, plan, reply),
         )
         row_counts.require_stored(self.record)
         gone = sum(own.counts.superseded + own.counts.erased + own.counts.passed_over for own in replies)

@@ -10,7 +10,7 @@ from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.next_version import NextVersion
 from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.core.datasets import Change, Changed
-from elastic_cp.protocol.core.tasks import beside
+from elastic_cp.protocol.core.tasks import beside, both
 from elastic_cp.protocol.epochs.view import Recover, View
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.versions import current, existing
@@ -33,7 +33,9 @@ class Changing:
             if view.writer.record.is_committed:
                 return cls(Intent(view, change, found, found))
         with beside(add_steps.listed(view)) as listing:
-            claimed = await claims.claim(view, change.dataset)
+            earlier = await current(view.cluster.registry, change.dataset)
+            finding = ranges.find(view, earlier.current_files() if earlier else ())
+            claimed, _ = await both(claims.claim(view, change.dataset), finding)
             await ranges.find(view, claimed.current_files())
             return cls(await intent.of(view, change, claimed, listing))
 

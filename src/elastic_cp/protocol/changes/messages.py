@@ -1,5 +1,7 @@
 """The requests that write a dataset's next version. Each is for one of the plan's ranges of hashes."""
 
+from collections.abc import Sequence
+
 import msgspec
 import numpy as np
 
@@ -9,6 +11,7 @@ from elastic_cp.protocol.core.stored import Named, Stored
 from elastic_cp.protocol.epochs.handouts import Handout
 from elastic_cp.protocol.windows.parts import Cancelled, LocatedTiles
 from elastic_cp.tensor.scatter.receipts import Unsent
+from elastic_cp.tensor.stored.contests import summed
 from elastic_cp.tensor.stored.erasures import Met
 from elastic_cp.tensor.stored.range_rewrite import Counts
 
@@ -38,8 +41,13 @@ class Rewritten(msgspec.Struct, frozen=True):
     lost_files: list[TileFile] = []
     lists: dict[str, Named | None] = {}
     """For some of `cancelled`, what `SaveCancelled` would answer."""
-    is_earlier: bool = False
-    """An earlier epoch has begun it. Its files are saved, but their holders may have been lost since."""
+    unlisted: list[tuple[str, str]] = []
+    """The others of `cancelled`, each with the id of a node that has some of the rows."""
+    earlier: list[Named] = []
+    """The new files that an earlier epoch has begun. They are saved, but may have lost holders since."""
+
+    def named(self) -> list[Named]:
+        return [*(own.file for own in (*self.files, *self.lost_files)), *filter(None, self.lists.values())]
 
 
 class Rewrite(Request[Rewritten], frozen=True):
@@ -70,6 +78,20 @@ class Rewrite(Request[Rewritten], frozen=True):
 
     They then include the lists of cancelled rows of the files that lie within the range.
     """
+
+    def add(self, replies: Sequence[Rewritten]) -> Rewritten:
+        """Each counts rows by input file, so the leader's work would grow with files times ranges."""
+        return Rewritten(
+            [file for own in replies for file in own.files],
+            dict(summed(own.cancelled.items() for own in replies)),
+            Counts.total([own.counts for own in replies]),
+            replies[0].rows_read,
+            replies[0].unsent,
+            [file for own in replies for file in own.lost_files],
+            {name: listed for own in replies for name, listed in own.lists.items()},
+            [pair for own in replies for pair in own.unlisted],
+            [file for own in replies for file in own.earlier],
+        )
 
 
 class Pace(msgspec.Struct, array_like=True):

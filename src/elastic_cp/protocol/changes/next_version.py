@@ -1,8 +1,8 @@
 """Writes a dataset's next version: its files of tiles, its record and its notes. Nothing is committed yet."""
 
+import asyncio
 import itertools
 from collections import Counter
-from collections.abc import Sequence
 from datetime import date
 from typing import NamedTuple
 
@@ -47,12 +47,12 @@ class _Written(NamedTuple):
     """The input files that are new."""
     files: list[TileFile]
     lost: lost_files.Written
-    replies: list[m.Rewritten]
+    reply: m.Rewritten
     labels_absent: int
 
     @property
-    def counts(self) -> list[Counts]:
-        return [reply.counts for reply in self.replies]
+    def counts(self) -> Counts:
+        return self.reply.counts
 
 
 async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
@@ -61,15 +61,13 @@ async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
     compute, written = view.cluster.host.threads.compute, await _write_files(intent, defers)
     days_dropped = 0
     if inputs or intent.change.before:
-        gains = [own.rows_by_day for own in written.counts]
-        days_dropped = dropped_days.check(dataset, intent.change, written.columns, gains)
-    new = await _record(intent, written)
-    outcome = await compute(lambda: Outcome.total([own.contests for own in written.counts]))
+        days_dropped = dropped_days.check(dataset, intent.change, written.columns, written.counts.rows_by_day)
+    new, outcome = await _record(intent, written), written.counts.contests
     if inputs:
-        await new_rows.judge(intent, inputs, new, written.plan, written.replies)
+        await new_rows.judge(intent, inputs, new, written.plan, written.reply)
         files = [*notes.added, *written.added]
         await file_order.refuse_doubts(view, dataset, inputs, files, len(notes.added), outcome)
-    erased = sum((Counter(own.erased_by_day) for own in written.counts if inputs), Counter[int]())
+    erased = +Counter(written.counts.erased_by_day if inputs else {})
     new = files_read_again.without_refilled(new, dataset.rows_by_day, erased, intent.refilled_week)
 
     view.writer.enter("save")
@@ -92,22 +90,34 @@ async def _write_files(intent: Intent, defers: bool) -> _Written:
     if not inputs:
         grid = grid_choice.place_ranges(view, columns, dataset.long_mode, dataset.tile_files, dataset.rows)
         view.go_on("loading")
-        return await _write_ranges(intent, columns, grid, before, [], defers)
-    grid, read = await new_rows.gather(intent, inputs)
-    with beside(_write_ranges(intent, columns, grid, before, read, defers)) as writing:
+        view.writer.enter("build")
+        return await _write_ranges(intent, columns, grid, before, None, defers)
+    (grid, gather), has_rows = await new_rows.place(intent, inputs), asyncio.Event()
+    with beside(_write_ranges(intent, columns, grid, before, has_rows, defers)) as writing:
+        digests = await gather()
+        view.writer.enter("build")
+        has_rows.set()
         await row_checks.require_one_state(view, inputs, grid)
-        return await writing
+        written = await writing
+    added = await view.going_through(written.added, lambda: new_rows.with_digests(written.added, digests))
+    return written._replace(added=added)
 
 
 async def _write_ranges(
-    intent: Intent, columns: Schema, grid: Grid, before: date | None, read: Sequence[Added], defers: bool
+    intent: Intent,
+    columns: Schema,
+    grid: Grid,
+    before: date | None,
+    has_rows: asyncio.Event | None,
+    defers: bool,
 ) -> _Written:
     view, change, kept = intent.view, intent.change, intent.kept
-    view.writer.enter("build")
-    plan, added = await view.cluster.host.threads.compute(lambda: _plan(intent, columns, grid, before, read))
+    if has_rows:
+        await view.is_shuffling.wait()
+    plan, added = await view.cluster.host.threads.compute(lambda: _plan(intent, columns, grid, before))
     with_erased, absent = await write_steps.find_erased(view, kept, plan, change)
     with_erased, to_tombstone = await tombstones.chosen(view, kept, change, with_erased)
-    files, lost, replies = await write_steps.write(
+    files, lost, reply = await write_steps.write(
         view,
         kept,
         plan,
@@ -116,15 +126,14 @@ async def _write_ranges(
         tombstoned=to_tombstone,
         erases=bool(change.erases),
         defers=defers,
+        has_rows=has_rows,
     )
-    return _Written(columns, before, plan, added, files, lost, replies, absent)
+    return _Written(columns, before, plan, added, files, lost, reply, absent)
 
 
-def _plan(
-    intent: Intent, columns: Schema, grid: Grid, before: date | None, read: Sequence[Added]
-) -> tuple[Plan, list[Added]]:
-    """With those of the files that were `read` which are new."""
-    dataset, inputs, notes = intent.dataset, intent.inputs, intent.notes
+def _plan(intent: Intent, columns: Schema, grid: Grid, before: date | None) -> tuple[Plan, list[Added]]:
+    """With those of the files that are read which are new."""
+    dataset, inputs, notes, read = intent.dataset, intent.inputs, intent.notes, new_rows.noted(intent)
     known, fresh = ((inputs and inputs.recognized) or Recognized()).again, itertools.count(len(notes.added))
     numbers = [known[own.path] if own.path in known else next(fresh) for own in read]
     added = [own for own in read if own.path not in known]
@@ -153,7 +162,7 @@ def _plan(
 async def _record(intent: Intent, written: _Written) -> DatasetRecord:
     """That of the next version, but for its notes and its lists."""
     view, dataset, kept, erases = intent.view, intent.dataset, intent.kept, intent.change.erases
-    columns, plan, read = written.columns, written.plan, written.replies[0].unsent.seen
+    columns, plan, read = written.columns, written.plan, written.reply.unsent.seen
     seen = dataset.seen | Seen(numerals=read.numerals) | _former_integers(dataset.schema, columns)
     if (
         intent.inputs
@@ -161,9 +170,8 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
         and not (intent.notes.has_all_facts or view.spec.options.exact_labels)
     ):
         seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(written.files)), plan.form)
-    dropped_from = max(own.dropped_from for own in written.counts)
     new = replace(
-        files_read_again.after(kept, plan.again.keys(), plan.first_day, dropped_from),
+        files_read_again.after(kept, plan.again.keys(), plan.first_day, written.counts.dropped_from),
         schema=_with_clocks(columns, dataset.schema, written.counts),
         long_mode=plan.form.grid.slice_mode,
         options=(await intent.options_after(columns)).options,
@@ -172,7 +180,7 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
         lost_files=written.lost.files,
         sample=None,
         salt=plan.salt,
-        rows_by_day=write_steps.rows_by_day(kept, plan, written.replies),
+        rows_by_day=write_steps.rows_by_day(kept, plan, written.reply),
         before=written.before,
         erased_in=dataset.version + 1 if erases else dataset.erased_in,
         erased_at_turn=view.writer.record.turn if erases else dataset.erased_at_turn,
@@ -197,23 +205,21 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
 
 def _notes(intent: Intent, written: _Written, outcome: Outcome) -> Notes:
     notes, counts, stored = intent.notes, written.counts, len(intent.notes.added)
-    read, today = written.replies[0].unsent.seen.counts.unfiltered or {}, written.plan.today
+    read, today = written.reply.unsent.seen.counts.unfiltered or {}, written.plan.today
     last_day = last_usual_day(read, today) or last_usual_day(intent.kept.rows_by_day, today)
     files = files_read_again.as_read([*notes.added, *written.added], stored, written.plan, last_day)
     files = file_order.with_outcome(files, stored, outcome)
-    weeks = {pair for own in counts for pair in own.weeks_of_files}
     if intent.inputs:
-        days = (day for own in counts for day in own.rows_by_day)
-        notes = replace(file_order.noted(notes, outcome, days), has_all_facts=True)
-    return replace(notes, added=files_read_again.with_weeks(files, weeks))
+        notes = replace(file_order.noted(notes, outcome, counts.rows_by_day), has_all_facts=True)
+    return replace(notes, added=files_read_again.with_weeks(files, counts.weeks_of_files))
 
 
 def _counted(intent: Intent, written: _Written, new: DatasetRecord, begun: Changed) -> Changed:
     counts = written.counts
-    superseded, erased = sum(own.superseded for own in counts), sum(own.erased for own in counts)
-    rows_read = written.replies[0].rows_read - sum(own.passed_over for own in counts)
+    superseded, erased = counts.superseded, counts.erased
+    rows_read = written.reply.rows_read - counts.passed_over
     unloaded = intent.claimed.rows - intent.kept.rows
-    dropped = unloaded + write_steps.dropped_rows(intent.kept, written.plan, written.replies)
+    dropped = unloaded + write_steps.dropped_rows(intent.kept, written.plan, written.reply)
     left = intent.claimed.rows + rows_read - superseded - erased - dropped
     require_equal("the rows of the next version", new.rows, left)
     row_counts.require_stored(new)
@@ -237,9 +243,9 @@ def _former_integers(earlier: Schema | None, columns: Schema) -> Seen:
     return Seen(numerals=frozenset(Numerals(new.name, 1) for old, new in pairs if old.kind != new.kind))
 
 
-def _with_clocks(columns: Schema, earlier: Schema | None, counts: Sequence[Counts]) -> Schema:
+def _with_clocks(columns: Schema, earlier: Schema | None, counts: Counts) -> Schema:
     """Marks the columns of times that have never had a time of day."""
-    timed = {name for own in counts for name in own.timed}
+    timed = set(counts.timed)
     timed.update(mode.name for mode in (earlier.modes if earlier else ()) if not mode.whole_days)
     modes = (
         replace(mode, whole_days=bool(mode.time_part) and mode.name not in timed) for mode in columns.modes

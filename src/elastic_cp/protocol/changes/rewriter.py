@@ -108,7 +108,8 @@ class Rewriting:
             raise
         for name, rows in cancelled.items():
             self._cancelled[name].append(rows)
-        return replace(reply, is_earlier=is_earlier)
+        unlisted = [(name, self._session.host.me.id) for name in cancelled if name not in reply.lists]
+        return replace(reply, unlisted=unlisted, earlier=reply.named() if is_earlier else [])
 
     def _begun(self, request: m.Rewrite, plan: Plan) -> Write:
         """The draft's tiles are let go as they are written, so no other order can be carried out with it."""

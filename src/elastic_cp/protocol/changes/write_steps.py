@@ -1,7 +1,8 @@
 """The coordinator's side of writing a dataset's next files."""
 
+import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -10,7 +11,6 @@ from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.removal import dropped_days, erase_steps
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
 from elastic_cp.protocol.core.ports import Member
-from elastic_cp.protocol.core.stored import Named
 from elastic_cp.protocol.core.tasks import first
 from elastic_cp.protocol.epochs.handouts import hand_out
 from elastic_cp.protocol.epochs.view import Recover, View
@@ -47,10 +47,12 @@ async def write(
     tombstoned: Collection[str] = (),
     erases: bool = False,
     defers: bool = False,
-) -> tuple[list[TileFile], lost_files.Written, list[m.Rewritten]]:
-    """The next version's files of tiles and of lost rows, and what each of the placed ranges said.
+    has_rows: asyncio.Event | None = None,
+) -> tuple[list[TileFile], lost_files.Written, m.Rewritten]:
+    """The next version's files of tiles and of lost rows, and what the placed ranges said together.
 
     The files `with_erased` are rewritten. In those that are to be `tombstoned`, such rows are only cancelled.
+    An add makes its requests ready during the shuffle, and sends them once it `has_rows`.
     """
     epoch, folder, count = view.epoch, dataset.claim_folder, len(view.blocks)
     plan = replace(plan, stored_rows=dataset.rows, refiles=dropped_days.refiles(dataset, plan.form.schema))
@@ -77,62 +79,42 @@ async def write(
         if plan.form.pieces
         else write_pace.spread(view, requests)
     )
-    replies = await first(view.calls(calls), write_pace.follow(view, calls, can_spread=not plan.form.pieces))
-    replies = await _with_present_holders(view, dataset, replies)
+    if has_rows:
+        await has_rows.wait()
+    reply = await first(view.total(calls), write_pace.follow(view, calls, can_spread=not plan.form.pieces))
+    if reply.earlier:
+        reply = await _with_present_holders(view, dataset, reply)
     if plan.form.pieces:
-        erase_steps.refuse_respelled(dataset, [reply.counts for reply in replies])
-    files = [
-        *await _with_cancelled(
-            view, folder, kept, zip((node for node, _ in calls), replies, strict=True), defers
-        ),
-        *(f for r in replies for f in r.files),
-    ]
+        erase_steps.refuse_respelled(dataset, reply.counts)
+    files = [*await _with_cancelled(view, folder, kept, reply, defers), *reply.files]
     if defers:  # No listing shows them yet.
         new = (file for own in files for file in own.named() if file.name.startswith(folder))
         view.inventory.holders.update({own.name: [view.by_id[own.stored.holders[0]]] for own in new})
-    hashes = (*lost.kept, *(own for reply in replies for own in reply.lost_files))
+    hashes = (*lost.kept, *reply.lost_files)
     forgotten = set(dataset.lost_files).difference(lost.kept, lost.replaced)
-    return files, lost_files.Written(hashes, forgotten), replies
+    return files, lost_files.Written(hashes, forgotten), reply
 
 
-async def _with_present_holders(
-    view: View, dataset: DatasetRecord, replies: list[m.Rewritten]
-) -> list[m.Rewritten]:
-    def named(reply: m.Rewritten) -> Iterable[Named]:
-        return filter(None, [*(own.file for own in (*reply.files, *reply.lost_files)), *reply.lists.values()])
-
-    def anew(reply: m.Rewritten) -> m.Rewritten:
-        files, lost = (
-            [replace(own, file=found[own.file.name]) for own in each]
-            for each in (reply.files, reply.lost_files)
-        )
-        lists = {name: own and found[own.name] for name, own in reply.lists.items()}
-        return replace(reply, files=files, lost_files=lost, lists=lists)
+async def _with_present_holders(view: View, dataset: DatasetRecord, reply: m.Rewritten) -> m.Rewritten:
+    def anew(files: list[TileFile]) -> list[TileFile]:
+        return [replace(own, file=found.get(own.file.name, own.file)) for own in files]
 
     try:
-        found = await claims.found_again(
-            view, [file for own in replies if own.is_earlier for file in named(own)]
-        )
+        found = await claims.found_again(view, reply.earlier)
     except Recover:
         await claims.give_up(view, dataset)
         raise
-    return [anew(own) if own.is_earlier else own for own in replies]
+    lists = {name: own and found.get(own.name, own) for name, own in reply.lists.items()}
+    return replace(reply, files=anew(reply.files), lost_files=anew(reply.lost_files), lists=lists)
 
 
 async def _with_cancelled(
-    view: View,
-    folder: str,
-    kept: Sequence[TileFile],
-    replies: Iterable[tuple[Member, m.Rewritten]],
-    defers: bool,
+    view: View, folder: str, kept: Sequence[TileFile], reply: m.Rewritten, defers: bool
 ) -> list[TileFile]:
     """The files that still have rows, each with its new list of those that are cancelled."""
-    cancelling, uncounted, lists = defaultdict(list), Counter[str](), dict[str, Named | None]()
-    for node, reply in replies:
-        uncounted.update(reply.cancelled)
-        lists |= reply.lists
-        for name in reply.cancelled.keys() - reply.lists.keys():
-            cancelling[name].append(node)
+    cancelling, lists = defaultdict(list), dict(reply.lists)
+    for name, node in reply.unlisted:
+        cancelling[name].append(view.by_id[node])
 
     def call(number: int, file: TileFile) -> tuple[Member, m.SaveCancelled]:
         nodes, name = cancelling[file.file.name], f"{folder}/cancelled-{number}"
@@ -140,7 +122,7 @@ async def _with_cancelled(
         return nodes[0], m.SaveCancelled(view.epoch, name, ranges.locate_tiles(view, file), addresses, defers)
 
     def with_list(file: TileFile) -> TileFile:
-        rows = None if file.uncounted is None else file.uncounted + uncounted[file.file.name]
+        rows = None if file.uncounted is None else file.uncounted + reply.cancelled[file.file.name]
         return replace(file, cancelled=lists[file.file.name], uncounted=rows)
 
     if calls := [call(*own) for own in enumerate(kept) if own[1].file.name in cancelling]:
@@ -149,26 +131,24 @@ async def _with_cancelled(
     return [*(own for own in kept if own.file.name not in lists), *changed]
 
 
-def rows_by_day(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> dict[int, int]:
-    rows = _booked(dataset, plan, replies)
+def rows_by_day(dataset: DatasetRecord, plan: Plan, reply: m.Rewritten) -> dict[int, int]:
+    rows = _booked(dataset, plan, reply)
     return {day: rows[day] for day in sorted(+rows) if plan.first_day is None or day >= plan.first_day}
 
 
-def dropped_rows(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> int:
+def dropped_rows(dataset: DatasetRecord, plan: Plan, reply: m.Rewritten) -> int:
     """Those of the dropped days, those that readers or filters left out, and those without a date."""
-    days = _booked(dataset, plan, replies).items()
+    days = _booked(dataset, plan, reply).items()
     early = sum(rows for day, rows in days if plan.first_day is not None and day < plan.first_day)
     if dropped_days.refiles(dataset, plan.form.schema):  # Rows may have a date in only one of the columns.
-        early += dataset.rows - sum(reply.counts.refiled for reply in replies)
-    unsent = replies[0].unsent
-    return early + unsent.dropped - unsent.stored + sum(reply.counts.undated for reply in replies)
+        early += dataset.rows - reply.counts.refiled
+    return early + reply.unsent.dropped - reply.unsent.stored + reply.counts.undated
 
 
-def _booked(dataset: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]) -> Counter[int]:
+def _booked(dataset: DatasetRecord, plan: Plan, reply: m.Rewritten) -> Counter[int]:
     """By day, with the days that are dropped."""
     rows = Counter({} if dropped_days.refiles(dataset, plan.form.schema) else dataset.rows_by_day)
-    for reply in replies:
-        rows.update(reply.counts.rows_by_day)
+    rows.update(reply.counts.rows_by_day)
     require_equal("the rows that were taken from days that lacked them", (-rows).total(), 0)
     return rows
 

@@ -406,6 +406,8 @@ class View:
         self.state: State = writer.record.state
         self._obstacle = writer.record.reason
         self.changed = Signal()
+        self.is_shuffling = asyncio.Event()
+        """All readers have their orders, so the leader's other work no longer holds them up."""
         self.second_calls = itertools.count()
         """Numbers the late calls that are made twice, so that nodes take them in turn."""
         self.is_insured = bool(writer.record.layout and writer.record.layout.loaded)

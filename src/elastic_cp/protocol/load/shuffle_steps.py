@@ -234,6 +234,7 @@ async def _complete(
                     with under_way.reading(node, request):
                         shuffled = await view.call(node, request)
                     read += shuffled.rows
+                    view.is_shuffling.set()
                     if request.reads_ahead:
                         ahead.add(node)
                     if digests is not None:
@@ -252,6 +253,7 @@ async def _complete(
     )
     sending = first(every([resending.run(), *feeding]), under_way.leave_the_late(), leaving)
     await both(view.each((node for node in view.members if node not in kept), lambda _: prepare), sending)
+    view.is_shuffling.set()
     await borrowing.end()
 
 

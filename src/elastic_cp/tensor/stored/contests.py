@@ -65,9 +65,9 @@ class Outcome(msgspec.Struct, frozen=True):
         return Outcome(*(summed(getattr(own, name) for own in parts) for name in Outcome.__struct_fields__))
 
 
-def summed(lists: Iterable[Iterable[tuple[int, ...]]]) -> list[Any]:
+def summed(lists: Iterable[Iterable[tuple[Any, ...]]]) -> list[Any]:
     """Items that differ only in their last numbers become one, with the sum of those. They are sorted."""
-    rows = defaultdict[tuple[int, ...], int](int)
+    rows = defaultdict[tuple[Any, ...], int](int)
     for item in itertools.chain.from_iterable(lists):
         rows[item[:-1]] += item[-1]
     return [(*files, count) for files, count in sorted(rows.items())]

@@ -40,7 +40,7 @@ from elastic_cp.tensor.stored.columns import (
     undated_bit,
     week_of,
 )
-from elastic_cp.tensor.stored.contests import Contest, Outcome, Unhashed
+from elastic_cp.tensor.stored.contests import Contest, Outcome, Unhashed, summed
 from elastic_cp.tensor.stored.copied_days import Copies
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.file_reader import (
@@ -180,6 +180,30 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     refiled: int
     """Stored rows that were booked to their days afresh."""
     erased_by_day: dict[int, int] = {}
+
+    @staticmethod
+    def total(parts: Sequence["Counts"]) -> "Counts":
+        def by_key(counts: Iterable[dict[int, int]]) -> dict[int, int]:
+            return dict(summed(own.items() for own in counts))
+
+        return Counts(
+            by_key(own.rows_by_day for own in parts),
+            sum(own.superseded for own in parts),
+            sum(own.erased for own in parts),
+            Equals.total([own.equals for own in parts]),
+            summed(own.equal_to_stored for own in parts),
+            by_key(own.sampled for own in parts),
+            summed(own.copied for own in parts),
+            sorted(set().union(*(own.timed for own in parts))),
+            sorted(set().union(*(own.weeks_of_files for own in parts))),
+            sum(own.passed_over for own in parts),
+            max(own.dropped_from for own in parts),
+            Outcome.total([own.contests for own in parts]),
+            sorted(dict(pair for own in parts for pair in own.doubted).items()),
+            sum(own.undated for own in parts),
+            sum(own.refiled for own in parts),
+            by_key(own.erased_by_day for own in parts),
+        )
 
 
 class NewRows(NamedTuple):

@@ -7,7 +7,7 @@ Rules:
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from datetime import date
 
 from msgspec.structs import replace
@@ -46,11 +46,9 @@ def planned(
     return columns, change.before
 
 
-def check(dataset: DatasetRecord, change: Change, columns: Schema, gains: Sequence[Mapping[int, int]]) -> int:
-    """Refuses a mistyped drop, and returns the stored days that go. `gains` are the ranges' rows by day."""
-    gained = Counter[int]()
-    for own in gains:
-        gained.update(own)
+def check(dataset: DatasetRecord, change: Change, columns: Schema, gains: Mapping[int, int]) -> int:
+    """Refuses a mistyped drop, and returns the stored days that go. `gains` are rows by day."""
+    gained = Counter(gains)
     is_refiled = refiles(dataset, columns)  # Then all rows are among the gains.
     stored, added = (+gained, Counter[int]()) if is_refiled else (_days(dataset), +gained)
     if change.before and (is_refiled or change.before > (dataset.before or date.min)):
@@ -64,7 +62,7 @@ def check(dataset: DatasetRecord, change: Change, columns: Schema, gains: Sequen
 def check_before_writing(dataset: DatasetRecord, change: Change) -> None:
     """For a change without new rows. Where several columns have dates, that question comes first."""
     if change.before and dataset.schema and not date_column.is_in_doubt(dataset.schema):
-        check(dataset, change, dataset.schema, ())
+        check(dataset, change, dataset.schema, {})
 
 
 def _days(dataset: DatasetRecord) -> dict[int, int]:

@@ -53,11 +53,9 @@ def with_rows_counted(
     return replace(new, erased_rows=old.erased_rows.plus(changed.erased, lost if is_dated else {}, riders))
 
 
-def refuse_respelled(dataset: DatasetRecord, counts: Sequence[Counts]) -> None:
+def refuse_respelled(dataset: DatasetRecord, counts: Counts) -> None:
     """Of an add."""
-    for name, label in (
-        () if dataset.options.exact_labels else (pair for own in counts for pair in own.doubted)
-    ):
+    for name, label in () if dataset.options.exact_labels else counts.doubted:
         raise InputError(
             f"the new files have the {name} {label!r}, which was erased from dataset {dataset.name} in "
             "another spelling, and those may be the same ids. If so, erase it in this spelling too, and add "

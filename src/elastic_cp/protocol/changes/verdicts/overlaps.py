@@ -40,9 +40,9 @@ def overlap_among(
     return None
 
 
-def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts: Sequence[Counts]) -> None:
+def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts: Counts) -> None:
     files = [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
-    if copied := first_copied(count for own in counts for count in own.copied):
+    if copied := first_copied(counts.copied):
         new, other, day, rows = copied
         source = added[other].name(other) if other >= 0 else "several files"
         holder = (
@@ -55,10 +55,7 @@ def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts
             f"that {holder}, each exactly as often, and they would count twice. Leave out the days that "
             "come again; or say --allow-overlap for this add, if all count"
         )
-    equal, sampled = Counter[tuple[int, int]](), Counter[int]()
-    for own in counts:
-        equal.update({(piece, stored): rows for piece, stored, rows in own.equal_to_stored})
-        sampled.update(own.sampled)
+    equal, sampled = {(piece, stored): rows for piece, stored, rows in counts.equal_to_stored}, counts.sampled
     scale = {piece: max(1.0, files[piece].rows / rows) for piece, rows in sampled.items()}
     found = overlap_among(
         {pair: rows * scale.get(pair[0], 1) for pair, rows in equal.items()},
