@@ -64,7 +64,7 @@ async def give(view: View, changing: Changing, fit: Spec) -> None:
     dataset, added = changing.claimed, changing.inputs
     if not (dataset.schema and added) or view.writer.losses() or fit.options.where:
         return  # Nothing can be guessed, or the fit is likely to be cut in another way.
-    await view.changed.until(lambda: view.blocks)
+    await view.is_shuffling.wait()
     said, change = view.writer.whole_record.said or fit.options, view.spec.change
     assert change is not None
     before = max(filter(None, (dataset.before, change.before)), default=None)

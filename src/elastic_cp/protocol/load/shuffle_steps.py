@@ -269,6 +269,8 @@ def _queues(
             able = borrowing.readers(source, readers(view, source))
             if lagging := view.blind.lagging:
                 able = [node for node in able if node.machine not in lagging] or able
+            if able is not view.workers and view.cluster.host.me not in view.unburdened:
+                able = [node for node in able if node != view.cluster.host.me] or able
             queue_by_path[source.name] = queues[None if able is view.workers else tuple(able)]
         queue_by_path[source.name].append(each)
     queues_of = defaultdict(list)

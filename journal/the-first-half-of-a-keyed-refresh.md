@@ -1,0 +1,51 @@
+# The first half of a keyed refresh
+
+## The problem
+
+On 512 nodes of 64 machines, the shipped refresh needed 13.2 of its 28 s to list, read, shuffle and write the new week. A second run, at `c34cfd08` on quicker machines, had profiles and each machine's use. Its quickest refresh took 19.3 s, of which these are the first 8.1:
+
+| Seconds since the submission | What happened | Why it took so long |
+|---|---|---|
+| -1.1 to 0.2 | The command starts, submits, and sends the warm start. | Imports take half a second. It read the dataset's record of 8,000 files five times. |
+| 0.2 to 1.1 | The leader claims, lists, describes and plans. | A dozen steps of 0.01 to 0.15 s, one after another |
+| 1.1 to 4.2 | Read and shuffle | Most bytes had moved by 2.5. The rest is a few machines. |
+| 4.3 to 6.1 | The write | Half of the nodes took 0.64 s, and the last 1.8. |
+| 6.1 to 7.0 | Only the leader works. | It went through files times ranges, and then had the small files saved. |
+
+**The last machines were short of processors, and not of network.** Their hosts took 35 to 60% of their cores, and they had no idle time from the first read to the end of the write. So whatever shortens the tail must spare every node processor time, or spare the leader's.
+
+Decoding and splitting a node's rows take only 0.1 s on a quiet core. In the shuffle, a worker's samples were 44% in the transport, 33% in reading and splitting, and 16% in taking rows in. In the write, 49% went to the 1% of the rows that are repeated or corrected.
+
+## What changed
+
+| Change | Before | After | Measured |
+|---|---|---|---|
+| **A shuffled row crosses the network once.** In the square mesh, a row of 24 nodes is three machines, so both hops mostly left the machine. In the shuffle's own mesh each column is a machine. No third machine is on any row's way. | 1.6 times | 1.0 | Counted for 64 machines of 8 nodes. A node keeps 86 connections open, and not 44. |
+| **Rows are numbered without gaps within each range.** An add needs only their order, and differences of 1 take two bits. | 14.4 bytes a row | 13.1 | Eight pieces of a full-size week, split for 508 ranges |
+| **The small files are saved late, as the tiles are:** the hashes of lost rows, the lists of cancelled rows and the notes. Each had waited for two disks, behind the tiles' copies. A range lists the cancelled rows of its own files as it ends. | Two waits for disks on the node, two rounds of calls and a listing of all disks | None | At full size they were 0.3 s of the last nodes' write, and 0.1 s of the leader's. |
+| **The ranges' answers are added up along the tree.** | TREE_BEFORE | TREE_AFTER | The leader's time from the last answer to the notes, in `benchmarks/rounds.py --key` |
+| **The write is planned during the shuffle,** once the first bundle is answered. The window's head start waits for the same moment, since it had delayed the readers' orders. | PLAN_BEFORE | PLAN_AFTER | The same, from the last shuffled row to the first write |
+| **Corrections are settled in half the time.** Their tags are hashed natively, the counts by pair of files are added up once, and sorted searches replace `np.isin`. | 155 ms | 124 ms | One range's whole write of 1.4 million rows, in one process. The files have the same bytes. With hundreds of input files the counts gain more. |
+| The disks are listed while the claim is written, the client reads the dataset's record twice and not five times, and a leader that is a spare reads no input if its machine's other nodes can. | | | Not timed apart. A record takes 15 to 25 ms to decode. |
+
+## Options not taken
+
+| Option | Numbers | Why not |
+|---|---|---|
+| A node writes as soon as its own range is complete | At most 0.1 s more than planning ahead gains | Every range needs every piece, so all are complete at nearly the same moment. And in both traces, the machines that ended the shuffle last also ended the write last. |
+| A larger window for the transport | 27.9 and 29.3 s, against 19.3 to 22.3, but just after a restart | No gain showed. A machine moves 220 to 400 MB/s in a job. |
+| No relays at all | Saves about 0.13 s a node for the bytes, and costs about 0.15 for 435,000 messages, by calculation | It would also need 1,000 connections a node. |
+| Copying the new tiles only after the window is open | The copies cost each node about 0.45 s, and twice that on a slow machine, in the middle of its write and its opening. | They would then lie beside the training, and could hold up the commit. A failure would find more unsaved. We could not measure that trade. |
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | 4.3 to 5.4 s for a small refresh, against 4.9 to 5.5 | Within the noise, as in two earlier trials |
+| Batches of half the size | 82 MB of fresh memory for a reader, and not 114, for about a fifth more time in the loops | They cancel out. |
+
+## Wrong guesses
+
+- We first took the shuffle for bound by the tunnel, or by our own congestion window, and began with the bytes. The tunnel had about one core of a machine's eight. Fewer bytes still help, since each costs about 7 ns of TLS and sockets on every hop.
+- The study's "only 343 nodes read" came from its files. With the generator's, which have four row groups, all 512 read.
+
+## What stands in the way
+
+- **Machines that lose half of their cores.** A range's home is fixed, and so is the machine that has a file. The median machine has moved its bytes 1.5 s before the last.
+- **Fresh memory.** A node touches about 190 MB for the shuffle, and the kernel takes 0.6 s of each core meanwhile. Half of that is probably these virtual machines' hosts backing the pages.
+- **Random ids.** Eight of a row's 13 bytes are its card.
