@@ -34,6 +34,8 @@ FEWEST_PARCEL_ROWS = 20_000
 """The last bundles shrink, so that all nodes end together, but only to so many rows for each block."""
 BUNDLES_IN_FLIGHT = 2
 """A node reads one bundle while it sends another. Between machines it also reads ahead of its sending."""
+ORDERS_S = 0.1
+"""By then the leader has sent the first bundles to all of 500 nodes."""
 ROWS_FOR_A_CONNECTION = 2000
 """Between two nodes. Fewer go by way of the mesh, whose connections are open already."""
 FAILURES_EXPECTED_AFTER = 1
@@ -234,7 +236,6 @@ async def _complete(
                     with under_way.reading(node, request):
                         shuffled = await view.call(node, request)
                     read += shuffled.rows
-                    view.is_shuffling.set()
                     if request.reads_ahead:
                         ahead.add(node)
                     if digests is not None:
@@ -247,6 +248,7 @@ async def _complete(
                 ):
                     await view.call(node, last)
 
+    asyncio.get_running_loop().call_later(ORDERS_S, view.is_shuffling.set)
     feeding = (feed(node) for _ in range(BUNDLES_IN_FLIGHT) for node in queues_of)
     leaving = leave_for_newcomers(
         view, lambda: (read + total_rows - unordered) / 2 / total_rows if work else 1.0

@@ -1,7 +1,8 @@
 """An add's rows: bringing them to the nodes of their ranges, and refusing what a fit of all files would."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
+from typing import TypeAlias
 
 from msgspec.msgpack import encode
 from msgspec.structs import replace
@@ -20,14 +21,16 @@ from elastic_cp.protocol.listing.readers import check_readers
 from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
 from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.layout.grid import Grid
-from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.source import BY_ADD
 from elastic_cp.tensor.stored import facts
 from elastic_cp.tensor.stored.range_rewrite import Plan
 
+Digests: TypeAlias = tuple[str, str | None]
+"""Of a file's bytes, and of its plain ones if it is compressed."""
 
-async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
-    """Shuffles the rows with all their seconds. Returns the ranges, and a note of each file that was read.
+
+async def place(intent: Intent, inputs: Inputs) -> tuple[Grid, Callable[[], Awaitable[dict[str, Digests]]]]:
+    """The ranges, and the shuffle of the rows with all their seconds. It gives the files' digests by path.
 
     The rows count only after `require_one_state`.
     """
@@ -42,36 +45,40 @@ async def gather(intent: Intent, inputs: Inputs) -> tuple[Grid, list[Added]]:
     )
     resumed = grid_choice.resume(view, inputs)
     grid, vocabularies = (resumed, {}) if resumed else await add_steps.place(view, dataset, inputs)
-    view.writer.enter("shuffle")
     packed = [own for own in sources if codec_of(own.file.path)]
     shuffle = partial(shuffle_steps.shuffle, view, inputs, grid, range(grid.blocks), vocabularies)
-    digests, plain = await both(
-        file_checks.digests_beside(view, sources, shuffle), file_checks.unpacked_digests(view, packed)
-    )
-    is_table, is_by_add = "from_memory" in view.spec.notes, view.spec.options.order == BY_ADD
 
-    def noted() -> list[Added]:
-        read = (
-            Added(file, digests[file.path], file.path, is_table, is_by_add, plain_digest=plain.get(file.path))
-            for file in (own.file for own in sources)
+    async def gather() -> dict[str, Digests]:
+        view.writer.enter("shuffle")
+        digests, plain = await both(
+            file_checks.digests_beside(view, sources, shuffle), file_checks.unpacked_digests(view, packed)
         )
-        return [file_order.as_added(dataset, intent.notes, own) for own in read]
+        return {path: (own, plain.get(path)) for path, own in digests.items()}
 
-    return grid, await view.cluster.host.threads.compute(noted)
+    return grid, gather
 
 
-async def judge(
-    intent: Intent, inputs: Inputs, new: DatasetRecord, plan: Plan, replies: Sequence[m.Rewritten]
-) -> None:
+def noted(intent: Intent) -> list[Added]:
+    """The files that are read, as yet without their digests."""
+    spec, sources = intent.view.spec, shuffle_steps.in_order(intent.inputs) if intent.inputs else ()
+    is_table, is_by_add = "from_memory" in spec.notes, spec.options.order == BY_ADD
+    read = (Added(own.file, "", own.file.path, is_table, is_by_add) for own in sources)
+    return [file_order.as_added(intent.dataset, intent.notes, own) for own in read]
+
+
+def with_digests(files: Sequence[Added], digests: Mapping[str, Digests]) -> list[Added]:
+    return [replace(own, digest=digests[own.path][0], plain_digest=digests[own.path][1]) for own in files]
+
+
+async def judge(intent: Intent, inputs: Inputs, new: DatasetRecord, plan: Plan, reply: m.Rewritten) -> None:
     """Refuses repeats, overlaps and second spellings. `new` is the next version, whose files are written."""
     view, options, earlier = intent.view, intent.view.spec.options, intent.notes.added
-    counts, seen = [reply.counts for reply in replies], replies[0].unsent.seen
+    counts, seen = reply.counts, reply.unsent.seen
     if not intent.dataset.exists:  # Later files need not have the labels again.
-        options.require_matches(seen, has_entries=any(own.rows_by_day for own in counts))
+        options.require_matches(seen, has_entries=bool(counts.rows_by_day))
         options.require_lists_used(seen)
     if inputs.schema.key or not new.equal_rows_are_usual:
-        equals = Equals.total([own.equals for own in counts])
-        await row_checks.refuse_repeats(view, inputs, equals, replies[0].unsent, no_key=new.no_key)
+        await row_checks.refuse_repeats(view, inputs, counts.equals, reply.unsent, no_key=new.no_key)
     if not inputs.schema.key and intent.guards_overlaps(
         inputs.schema
     ):  # Merged files meet the new rows in any case.
