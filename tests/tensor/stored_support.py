@@ -3,13 +3,14 @@
 import asyncio
 from collections import Counter
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 from msgspec.structs import replace
 
 from elastic_cp.model.paging.pool import Pool
 from elastic_cp.protocol.changes import messages as m
-from elastic_cp.protocol.changes import write_steps
+from elastic_cp.protocol.changes import write_pace, write_steps
 from elastic_cp.protocol.changes.add import file_order, files_read_again
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.rewriter import Rewriting
@@ -17,12 +18,14 @@ from elastic_cp.protocol.core import codec, row_counts, stored_format
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.stored import Stored
+from elastic_cp.protocol.core.tasks import Scope
 from elastic_cp.protocol.epochs.handouts import Handout, PassOn, pass_on
+from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.opener import OpenWindow, open_block
 from elastic_cp.protocol.storage.inventory import Inventory
+from elastic_cp.protocol.storage.late_saves import LateSaves
 from elastic_cp.protocol.windows import ranges
 from elastic_cp.protocol.windows.parts import GetParts, Parts, span_of_index
-from elastic_cp.protocol.windows.progress import GetShareDone
 from elastic_cp.protocol.windows.scans import Scanner
 from elastic_cp.protocol.windows.versions import readable, tile_files, window_of
 from elastic_cp.resources import thread_pool
@@ -51,6 +54,10 @@ ME = Member(
 )
 
 
+async def _never(*_, **__):
+    await asyncio.Future()
+
+
 async def _at_once(work):
     return work()
 
@@ -64,10 +71,10 @@ class HeldDataset:
         self.record = DatasetRecord(name="taps", id="dataset-0", options=options)
         threads = SimpleNamespace(compute=_at_once, quick=_at_once)
         self.host = SimpleNamespace(me=ME, disk=self, threads=threads, pools=None)
-        self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, None, 3.0
+        self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, Scope(), 3.0
         self.by_id = {ME.id: ME}
         self.store = self.peers = self.cluster = self
-        self.late = SimpleNamespace(unsaved={})
+        self.late, self.reading = LateSaves(), 0
         self.opened = SimpleNamespace(replica_holders=(), copies=2)
         self.writer, self.pool = SimpleNamespace(done=0.0), Pool()
         self._parts, self._handlers = Parts(self.host, self, self), {}
@@ -214,8 +221,6 @@ class HeldDataset:
         return Stored(stored_format.checksum(data), len(data), (ME.id,))
 
     async def call(self, _, request):
-        if isinstance(request, GetShareDone):  # It is asked only of a step that takes over a second.
-            return 0.0
         return await (self._handlers | {GetParts: self._parts.get})[type(request)](_sent(request))
 
     insist = call_or_report = call
@@ -236,7 +241,8 @@ class HeldDataset:
         self, count, drafts=None, numbers=(), rows=0, erases=(), again=(), tombstones=False, cleared=()
     ):
         record, self.blocks = self.record.claimed(EPOCH), [ME] * count
-        node = Rewriting(self, self._parts, SimpleNamespace(by_block=drafts))
+        (held := Drafts()).by_block.update(drafts or {})
+        node = Rewriting(self, self._parts, held)
         self._handlers = {m.FindErased: node.find_erased, m.Rewrite: node.rewrite}
         self.handouts, self._handlers[PassOn] = {}, lambda request: pass_on(self, request)
         self._handlers |= {m.GetCancelled: node.get_cancelled, m.SaveCancelled: node.save_cancelled}
@@ -256,17 +262,18 @@ class HeldDataset:
         change = Change(dataset="taps", erases=erases, salt=record.salt)
         names, _ = asyncio.run(write_steps.find_erased(self, record, plan, change))
         names, tombstoned = ((), names) if tombstones else (names or cleared, ())
-        files, lost, reply = asyncio.run(
-            write_steps.write(
-                self,
-                record,
-                plan,
-                with_erased=names,
-                matches=bool(drafts),
-                tombstoned=tombstoned,
-                erases=bool(erases),
+        with mock.patch.multiple(write_pace, follow=_never, spread=lambda _, all: [(ME, own) for own in all]):
+            files, lost, reply = asyncio.run(
+                write_steps.write(
+                    self,
+                    record,
+                    plan,
+                    with_erased=names,
+                    matches=bool(drafts),
+                    tombstoned=tombstoned,
+                    erases=bool(erases),
+                )
             )
-        )
         replies, rows, dropped = self._replies, record.rows, write_steps.dropped_rows(record, plan, reply)
         record = files_read_again.after(
             record, again, self.first_day, max(own.counts.dropped_from for own in replies)
