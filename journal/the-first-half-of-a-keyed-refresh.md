@@ -23,8 +23,8 @@ Decoding and splitting a node's rows take only 0.1 s on a quiet core. In the shu
 | **A shuffled row crosses the network once.** In the square mesh, a row of 24 nodes is three machines, so both hops mostly left the machine. In the shuffle's own mesh each column is a machine. No third machine is on any row's way. | 1.6 times | 1.0 | Counted for 64 machines of 8 nodes. A node keeps 86 connections open, and not 44. |
 | **Rows are numbered without gaps within each range.** An add needs only their order, and differences of 1 take two bits. | 14.4 bytes a row | 13.1 | Eight pieces of a full-size week, split for 508 ranges |
 | **The small files are saved late, as the tiles are:** the hashes of lost rows, the lists of cancelled rows and the notes. Each had waited for two disks, behind the tiles' copies. A range lists the cancelled rows of its own files as it ends. | Two waits for disks on the node, two rounds of calls and a listing of all disks | None | At full size they were 0.3 s of the last nodes' write, and 0.1 s of the leader's. |
-| **The ranges' answers are added up along the tree.** | TREE_BEFORE | TREE_AFTER | The leader's time from the last answer to the notes, in `benchmarks/rounds.py --key` |
-| **The write is planned during the shuffle,** once the first bundle is answered. The window's head start waits for the same moment, since it had delayed the readers' orders. | PLAN_BEFORE | PLAN_AFTER | The same, from the last shuffled row to the first write |
+| **The ranges' answers are added up along the tree.** | 0.32 s | 0.06 s | From the last range's end to the notes, in single runs of `benchmarks/rounds.py --key` with 500 machines. At full size this took 0.5 s. |
+| **The write is planned during the shuffle,** once the readers have their orders. The window's head start waits for the same moment, since it had delayed them. | 0.11 s at full size | Not measured | The simulated shuffle is too short to hide the planning. |
 | **Corrections are settled in half the time.** Their tags are hashed natively, the counts by pair of files are added up once, and sorted searches replace `np.isin`. | 155 ms | 124 ms | One range's whole write of 1.4 million rows, in one process. The files have the same bytes. With hundreds of input files the counts gain more. |
 | The disks are listed while the claim is written, the client reads the dataset's record twice and not five times, and a leader that is a spare reads no input if its machine's other nodes can. | | | Not timed apart. A record takes 15 to 25 ms to decode. |
 
