@@ -33,7 +33,7 @@ Two runs of 180 s had 17 and 18 faults. Neither passed the earlier checker as it
   Those two requests give just that picture on a sound cluster, and a true repeat of either makes none. The run's record was not kept, so the very request could not be looked up.
 
 With those three mended, seed 11 ran on `c34cfd08` with two datasets on two cores. All rules on rows and versions held through 15 faults. It found that [a refresh could begin a deleted dataset](bugs/a-refresh-began-a-deleted-dataset.md).
-It also objected to an erasure that was still pending. That waited for the upload of a killed client, as it should, which the checker had stopped clearing away too early. After both fixes, seed 12 broke no rule in 14 faults, and all ten forgeries were caught.
+It also objected to an erasure that was still pending. That waited for the upload of a killed client, as it should, which the checker had stopped clearing away too early. After both fixes, seed 12 broke no rule in 14 faults, and all ten forgeries were caught. Nor did seed 13 with `--ext4`, in ten losses of power, dead disks and full disks.
 
 ## Tests that became looser
 
