@@ -92,14 +92,16 @@ class Poster:
         self._tls, self._exchanges = tls, Scope()
         self._unanswered: dict[str, dict[object, float]] = defaultdict(dict)
         """When each post began."""
-        self._answered = Signal()
+        self._answered, self._turns = Signal(), defaultdict[str, asyncio.Lock](asyncio.Lock)
+        """A gateway's hundreds of calls wait in order, and an answer wakes only the first."""
         self._idle: dict[str, list[_Line]] = defaultdict(list)
         self._opening: dict[str, list[_Line]] = defaultdict(list)
 
     async def post(self, address: str, target: str, body: bytes) -> tuple[int, bytes]:
         """The answer's status and body. Raises OSError."""
-        while (wait_s := self._wait_s(address)) > 0:
-            await self._answered.wait(wait_s)
+        async with self._turns[address]:
+            while (wait_s := self._wait_s(address)) > 0:
+                await self._answered.wait(wait_s)
         self._unanswered[address][key := object()] = now()
 
         def settle(_: object = None) -> None:
