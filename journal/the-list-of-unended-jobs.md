@@ -23,6 +23,16 @@ The leader drops ended jobs from the list with each submission. While it is over
 - **The catalog is first *ready*, and later *whole*.** Jobs, submissions and `status` of one job need the first. Listings, drains, the state of an erasure and the finding of strays wait for the second, and until then every node shows as catching up. No file is deleted for the lack of a record, so a partial catalog deletes less and never more.
 - **A long listing counted as one slow answer of the ledger.** For two minutes afterwards the leader allowed four times that long before it showed a stall. The new test found this, and it is older than the list.
 
+## What went wrong
+
+The first version let reads and listings overlap freely, and ordered them by when they began. That was wrong three times, and each could make the leader report that the ledger had gone back, which stops the cluster until an operator acts. One seed of an unrelated test showed the first. The others were found by reading.
+
+| Fault | Fix |
+|---|---|
+| A listing saw the leader's own deletion before the transaction was answered, while the page of deleted jobs was still the old one. | A listing is taken in under the lock of the transactions. |
+| A read that began earlier can have read later, so a key could go back. | Single reads hold that lock, and a listing leaves every key alone that has changed since it began. |
+| A client deletes a job during a listing, and the page is in the copy from before. The old design had this too, for a moment. | The head is read again before a missing job is judged. |
+
 ## Measured
 
 `benchmarks/many_clients.py history --kept`, with 100,000 records, on four cores of a busy host. The three etcd members shared one of them. These are single runs, and the earlier figures are from other days.
@@ -39,4 +49,4 @@ The listing keeps etcd's one core busy, so the job's own calls wait behind its p
 
 After a write that did not come from the leader, it compares all keys again before it vouches for a record. With 100,000 that is 100 pages. Running jobs no longer wait for it, but clients do.
 
-**Tests.** `tests/simulation/test_long_history.py`, in which the listing takes a minute.
+**Tests.** `tests/simulation/test_long_history.py`, in which the listing takes a minute, and `test_mirror.py`, which interleaves calls at random.

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from elastic_cp.protocol.access import sights
 from tests.simulation import users
 from tests.simulation.dataset_users import Taps
@@ -84,3 +86,29 @@ def test_a_stall_shows_in_time_after_a_long_listing():
         await finished(world, job)
 
     with_a_slow_listing(story)
+
+
+def test_a_job_that_a_client_deletes_during_a_listing_is_not_taken_for_lost():
+    """The leader has just read the page of deleted jobs, for another reason."""
+
+    async def story(world):
+        job, send = (await finished(world, await users.submit(world, exchanges=2))).id, world.ledger.request
+
+        async def delete_first(*request):
+            await world.control.registry.deleted_among([job])
+            await world.control.ledger_registry.delete_jobs([job])
+            send(*request)
+
+        def late(*request):
+            if request[2] == world.ledger.revisions and request[3:] == ("jobs/",):
+                world.ledger.request = send
+                world.client.process.create_task(delete_first(*request))
+            else:
+                send(*request)
+
+        world.ledger.request = late
+        await world.control.ledger_registry.update_job(job, lambda record: replace(record, one_host=True))
+        await asyncio.sleep(15)
+        assert world.records[job].deleted and not (await world.control.registry.rollback()).lost
+
+    play(story, World(0))

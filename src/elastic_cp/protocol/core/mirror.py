@@ -27,6 +27,8 @@ MOST_OTHER_KEYS = 64
 BATCH_KEYS, BATCH_BYTES = 120, 1 << 20
 """etcd takes 128 operations in a transaction."""
 READS_AT_ONCE = 8
+MOST_READ_AGAIN = 64
+"""More keys are cheaper to compare with the ledger than to read."""
 _TO_THE_MINUTE = len("jobs/20270115-0800")
 
 
@@ -67,7 +69,7 @@ class Mirror:
         self._others: dict[str, Entry | None] = {}
         self._waiting: list[_Transaction] = []
         self._turn = asyncio.Lock()
-        """Held for a transaction, and for a read of the head or of a key that is not listed."""
+        """Held for a transaction, and for any change of the copy. A listing takes it only at its end."""
         self._scope = Scope()
         self._sending: asyncio.Task[None] | None = None
         self._confirming: asyncio.Task[None] | None = None
@@ -110,12 +112,17 @@ class Mirror:
 
     async def peek_all(self, keys: Collection[str]) -> dict[str, Entry]:
         """Those of these listed keys that exist."""
-        if unknown := [key for key in keys if not self._is_known(key)]:
-            began = await self._begin_reading()
-            found = await read_all(self._ledger, unknown)
-            for key in unknown:
-                if not self._is_known(key) and self._take_in(key, found.get(key), began):
-                    self._known_at[key] = began
+        if not all(map(self._is_known, keys)):
+            if self._listed_at[prefix := _prefix(min(keys))] and len(keys) > MOST_READ_AGAIN:
+                await self.listing(prefix)
+            else:
+                async with self._turn:
+                    await self._know_head()
+                    found = await read_all(
+                        self._ledger, unknown := [*itertools.filterfalse(self._is_known, keys)]
+                    )
+                    for key in unknown:
+                        self._remember(key, found.get(key))
         return {key: entry for key in keys if (entry := self._listed[_prefix(key)].get(key))}
 
     async def listing(self, prefix: str) -> Mapping[str, Entry]:
@@ -179,42 +186,29 @@ class Mirror:
         self._on_void()
 
     def _is_known(self, key: str) -> bool:
-        return self._as_of(key) > self._voided_at
-
-    def _as_of(self, key: str) -> int:
-        return max(self._known_at.get(key, 0), self._listed_at[_prefix(key)])
-
-    async def _begin_reading(self) -> int:
-        if not self._knows_head:
-            async with self._turn:
-                await self._know_head()
-        return self.moment()
-
-    def _take_in(self, key: str, entry: Entry | None, as_of: int) -> bool:
-        """Unless a later read or a write has overtaken it."""
-        if as_of < self._as_of(key):
-            return False
-        if entry:
-            self._listed[_prefix(key)][key] = entry
-        else:
-            self._listed[_prefix(key)].pop(key, None)
-        return True
+        return max(self._known_at.get(key, 0), self._listed_at[_prefix(key)]) > self._voided_at
 
     async def _list_again(self, prefix: str) -> None:
         """After the first time, only what has changed is fetched."""
-        known, began = self._listed[prefix], await self._begin_reading()
+        async with self._turn:
+            await self._know_head()
+        known, began = self._listed[prefix], self.moment()
         if known and self._listed_at[prefix] and not self.has_gone_back:
             revisions = await self._ledger.revisions(prefix)
             changed = [key for key, revision in revisions.items() if revision != _revision(known.get(key))]
-            found = await read_all(self._ledger, changed)
             changed += known.keys() - revisions.keys()
+            found = await read_all(self._ledger, [key for key in changed if key in revisions])
         else:
             found = await self._ledger.scan(prefix)
             changed = list(found | known)
-        for key in changed:
-            self._take_in(key, found.get(key), began)
-        self._listed_at[prefix] = began
-        self._known_at = {key: at for key, at in self._known_at.items() if at > self._listed_at[_prefix(key)]}
+        async with self._turn:
+            for key in changed:
+                if self._known_at.get(key, 0) < began:  # Otherwise the listing's may be the older one.
+                    _put(known, key, found.get(key))
+            self._listed_at[prefix] = began
+            self._known_at = {
+                key: at for key, at in self._known_at.items() if at > self._listed_at[_prefix(key)]
+            }
 
     async def _send_all(self) -> None:
         while self._waiting:
@@ -289,9 +283,9 @@ class Mirror:
             if len(self._others) > MOST_OTHER_KEYS:
                 del self._others[next(iter(self._others))]
         else:
-            self._take_in(key, entry, moment := self.moment())
+            _put(self._listed[prefix], key, entry)
             if self._listed_at[prefix] <= self._voided_at:
-                self._known_at[key] = moment
+                self._known_at[key] = self.moment()
 
     @staticmethod
     def _fail(transactions: list[_Transaction], error: Exception) -> None:
@@ -317,6 +311,13 @@ async def read_all(ledger: Ledger, keys: Collection[str]) -> dict[str, Entry]:
     await few_at_a_time((scan(minute, list(near)) for minute, near in minutes), READS_AT_ONCE)
     await few_at_a_time(map(read, [key for key in keys if key not in found]), READS_AT_ONCE)
     return found
+
+
+def _put(entries: dict[str, Entry], key: str, entry: Entry | None) -> None:
+    if entry:
+        entries[key] = entry
+    else:
+        entries.pop(key, None)
 
 
 def _prefix(key: str) -> str:

@@ -302,7 +302,9 @@ class Catalog:
             if reads_jobs := of_mirror != self._generation or reads_all > self.is_whole:
                 before = dict(self.records)
                 found, self.unreadable = await registry.readable_jobs(None if reads_all else before)
-                for job in await registry.deleted_among(job for job in before.copy() if job not in found):
+                if missing := [job for job in before if job not in found]:
+                    await registry.confirm()  # The pages of deleted jobs must be as new as the listing.
+                for job in await registry.deleted_among(missing):
                     found[job] = JobRecord.of_deleted(job)
                     del before[job]
                 losses += self._losses("job", before, found, self.unreadable)
