@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from datetime import date
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -28,8 +29,8 @@ def openings(plant):
         @plant(module, "open_block")
         async def counted(work, *arguments, name=name):
             counts[name] += 1
-            whole = (own for portions in arguments[4:] for own in portions)
-            counts["with cancelled rows"] += any(len(own.file.cancelled) for own in whole)
+            counts["with cancelled rows"] += any(known.cancelled for known in arguments[4:])
+            counts["read early"] += any(known.read for known in arguments[4:])
             return await work(*arguments)
 
     return counts
@@ -55,10 +56,14 @@ async def refreshed(world, taps, since=SINCE, until=UNTIL):
 
 @pytest.mark.parametrize("feed", range(4))
 @pytest.mark.parametrize("period", [(SINCE, UNTIL), (date(2025, 3, 5), date(2025, 3, 18))])
-def test_it_gives_the_blocks_of_a_plain_fit(openings, feed, period):
+@pytest.mark.parametrize("is_one_host", [False, True])
+def test_it_gives_the_blocks_of_a_plain_fit(openings, monkeypatch, feed, period, is_one_host):
+    monkeypatch.setattr(head_start, "placement", mock.Mock(share_a_host=lambda _: is_one_host))
+
     async def story(world, taps):
         layout = (await refreshed(world, taps, *period)).layout
         assert (openings["ahead"], openings["asked"]) == (MACHINES, 0)
+        assert bool(openings["read early"]) != is_one_host
         assert bool(openings["with cancelled rows"]) <= taps.feed.has_key
         for place in world.places:
             place.node._parts.shared.forget()

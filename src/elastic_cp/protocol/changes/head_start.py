@@ -22,6 +22,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes.change_epoch import Changing
 from elastic_cp.protocol.changes.rewriter import Rewriting
+from elastic_cp.protocol.core import placement
 from elastic_cp.protocol.core.ports import Epoch, Refused, Request
 from elastic_cp.protocol.core.records import Spec
 from elastic_cp.protocol.core.tasks import abandon, beside, few_at_a_time
@@ -32,10 +33,10 @@ from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import Stall, View
 from elastic_cp.protocol.load import open_steps
 from elastic_cp.protocol.load.messages import Prepare
-from elastic_cp.protocol.load.opener import OpenWindow, files_of, open_block, open_files
+from elastic_cp.protocol.load.opener import Known, OpenWindow, files_of, open_block, open_file
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.protocol.windows import ranges, versions
-from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, LocatedTiles, Parts
+from elastic_cp.protocol.windows.parts import FILES_AT_ONCE, LocatedTiles, Parts, rows_between
 from elastic_cp.protocol.windows.shared import SHARE_FOR_BLOCKS
 from elastic_cp.tensor.blocks.tile_opener import Opened
 from elastic_cp.tensor.scatter.receipts import Unsent
@@ -53,6 +54,8 @@ class OpenAhead(Request[None], frozen=True):
     epoch: Epoch
     guess: OpenWindow
     """With the files of the version before."""
+    reads_early: bool
+    """On one host no node waits for the network, and holding whole files costs fresh pages."""
 
     @property
     def block(self) -> int:
@@ -82,7 +85,8 @@ async def give(view: View, changing: Changing, fit: Spec) -> None:
         grid = range_grid(len(inputs.schema.modes), mode, count)
         form, question = open_steps.asked(inputs, fit, grid)
         guesses = await open_steps.requests(view, inputs, form, question, range(count), dataset.rows)
-        await view.calls([(view.blocks[own.block], OpenAhead(view.epoch, own)) for own in guesses])
+        early = not placement.share_a_host(view.blocks)
+        await view.calls([(view.blocks[own.block], OpenAhead(view.epoch, own, early)) for own in guesses])
 
 
 class _Begun(NamedTuple):
@@ -122,7 +126,7 @@ class HeadStart:
         return reply
 
     async def open_ahead(self, request: OpenAhead) -> None:
-        self._session.scope.spawn(self._begin(request.guess))
+        self._session.scope.spawn(self._begin(request.guess, reads_early=request.reads_early))
 
     def noting(self, plan: Prepare) -> Prepare:
         """A fit's plan ends the openings of blocks that it places elsewhere."""
@@ -141,10 +145,15 @@ class HeadStart:
             abandon(begun.opening)
         return None
 
-    async def _begin(self, guess: OpenWindow) -> None:
+    async def _begin(self, guess: OpenWindow, *, reads_early: bool) -> None:
         session = self._session
         question, old = await received(session, guess.question, Question), await files_of(session, guess)
-        with beside(self._read(replace(guess, files=old), question)) as reading:
+        room = SHARE_FOR_BLOCKS * session.host.me.memory_bytes  # The job has yet to reserve any.
+        if ROW_BYTES * rows_between((own.tiles for own in old), *guess.ends) > room:
+            return
+        # A file that reaches beyond the block could have any share of its rows there.
+        early = [own for own in old if reads_early and ROW_BYTES * own.tiles.rows <= room]
+        with beside(self._read(early, guess.ends, question)) as reading:
             asked, written = await self._written[guess.block]
             days = versions.days_read(question.dataset, question.schema, question.options)
             gone, here = _names(asked.replaced), (session.host.me.address,)
@@ -162,29 +171,23 @@ class HeadStart:
 
             async def open_all() -> tuple[Opened, Unsent]:
                 with span("open ahead", block=guess.block):
-                    read = await self._read(replace(guess, files=new), question) | await reading
-                    read |= {name: read[name].cancelling(rows) for name, rows in cancelled.items()}
-                    whole = [read[own.file.name] for own in files]
-                    return await open_block(session, self._parts, guess, question, whole)
+                    known = Known(await reading, cancelled)
+                    return await open_block(session, self._parts, guess, question, known)
 
             if not self._is_too_late:
                 opening = session.scope.spawn(open_all())
                 self._begun[guess.block] = _Begun(guess, question, asked.folder, {*cancelled}, opening)
                 await asyncio.wait([opening])
 
-    async def _read(self, guess: OpenWindow, question: Question) -> dict[str, Portion]:
-        """The block's part of each file, by name."""
-        files, columns = await open_files(self._parts, guess, question), question.read_columns
-        rows = sum(own.index.rows_between(*guess.ends) for own in files)
-        if ROW_BYTES * rows > SHARE_FOR_BLOCKS * self._session.host.me.memory_bytes:
-            raise Refused("stale", "the job has yet to reserve its memory")
-        with span("read ahead", block=guess.block):
-            reading = (
-                self._parts.portion(*own, columns, *guess.ends)
-                for own in zip(guess.files, files, strict=True)
-            )
-            portions = await few_at_a_time(reading, FILES_AT_ONCE)
-        return {own.file.name: portion for own, portion in zip(guess.files, portions, strict=True)}
+    async def _read(
+        self, files: Iterable[LocatedTiles], ends: tuple[int, int], question: Question
+    ) -> dict[str, Portion]:
+        async def read(located: LocatedTiles) -> tuple[str, Portion]:
+            file = await open_file(self._parts, located, ends, question)
+            return located.file.name, await self._parts.portion(located, file, question.read_columns, *ends)
+
+        with span("read ahead"):
+            return dict(await few_at_a_time(map(read, files), FILES_AT_ONCE))
 
 
 def _names(files: Iterable[LocatedTiles]) -> set[str]:

@@ -1,10 +1,12 @@
 """A node's part in loading from a dataset: opening a block from the tiles of its range."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from elastic_cp.model.block import Array
 from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.tasks import both, few_at_a_time
 from elastic_cp.protocol.epochs.handouts import Handout, received
@@ -81,29 +83,45 @@ async def open_window(
     draft.accept([Stretch(0, 0, opened.rows, unsent)], None)
 
 
-async def open_files(parts: Parts, request: OpenWindow, question: Question) -> list[OpenFile]:
-    (low, high), columns = request.ends, question.read_columns
-    opening = (
-        parts.open(own, columns, with_sums=low <= own.tiles.low and own.tiles.high <= high)
-        for own in request.files
-    )
-    return await few_at_a_time(opening, FILES_AT_ONCE)
+class Known(NamedTuple):
+    """What a node has at hand of some of a block's files, by their names."""
+
+    read: Mapping[str, Portion] = {}
+    """The block's whole part."""
+    cancelled: Mapping[str, Array] = {}
+    """Rows that the file's list may yet lack."""
+
+
+async def open_file(
+    parts: Parts, located: LocatedTiles, ends: tuple[int, int], question: Question
+) -> OpenFile:
+    is_within = ends[0] <= located.tiles.low and located.tiles.high <= ends[1]
+    return await parts.open(located, question.read_columns, with_sums=is_within)
 
 
 async def open_block(
-    session: Session, parts: Parts, request: OpenWindow, question: Question, whole: Sequence[Portion] = ()
+    session: Session, parts: Parts, request: OpenWindow, question: Question, known: Known | None = None
 ) -> tuple[Opened, Unsent]:
-    """`whole` has the block's part of every file, if all have been read already."""
     form, compute, ends, columns = request.form, session.threads.compute, request.ends, question.read_columns
-    files = [own.file for own in whole] or await open_files(parts, request, question)
+    (whole, cancelled), names = known or Known(), [own.file.name for own in request.files]
+
+    async def open_one(name: str, located: LocatedTiles) -> OpenFile:
+        file = whole[name].file if name in whole else await open_file(parts, located, ends, question)
+        return file.cancelling(cancelled[name]) if name in cancelled else file
+
+    files = await few_at_a_time(map(open_one, names, request.files), FILES_AT_ONCE)
     window = await compute(lambda: Window(question, files))
     most_rows = sum(file.index.rows_between(*ends) for file in files)
     pool = session.pool_for_loading(form.grid, most_rows * form.grid.blocks)
     opener = await compute(lambda: WindowOpener(form, window, files, most_rows, pool))
 
     async def read(step: tuple[int, int]) -> list[Portion]:
-        wanted = [(*own, columns) for own in zip(request.files, files, strict=True)]
-        return list(whole) or await parts.portions(wanted, *step, pool)
+        pairs = zip(request.files, files, strict=True)
+        wanted = [(own, file, columns) for own, file in pairs if own.file.name not in whole]
+        new = iter(await parts.portions(wanted, *step, pool))
+        return [
+            whole[at].of(file) if at in whole else next(new) for at, file in zip(names, files, strict=True)
+        ]
 
     def open_buckets(step: tuple[int, int], portions: list[Portion]) -> None:
         rows = rows_between((own.tiles for own in request.files), *step)

@@ -33,6 +33,9 @@ class OpenFile:
     sums: Array | None = None
     """Packed, if it has any and they were asked for."""
 
+    def cancelling(self, rows: Array) -> "OpenFile":
+        return replace(self, cancelled=np.union1d(self.cancelled, rows))
+
 
 @dataclass
 class PackedHeads:
@@ -123,10 +126,9 @@ class Portion:
             return 0
         return sum(long_keys.unpacked_bytes(self._sections[column][at]) for at in range(len(self._tiles)))
 
-    def cancelling(self, rows: Array) -> "Portion":
-        """With these rows of its file cancelled too."""
-        file = replace(self.file, cancelled=np.union1d(self.file.cancelled, rows))
-        return Portion(file, self._tiles, self._sections)
+    def of(self, file: OpenFile) -> "Portion":
+        """Of the same file, with other cancelled rows."""
+        return self if file is self.file else Portion(file, self._tiles, self._sections)
 
     def heads(self, low: int, high: int) -> Iterator[Heads]:
         """Those of the cuts, which need nothing that was spilled."""
