@@ -8,9 +8,10 @@ from elastic_cp.protocol.assignment import range_assignment
 from elastic_cp.protocol.load import grid_choice
 from elastic_cp.protocol.train import versions
 from elastic_cp.protocol.train.steps import Steps
-from tests.simulation import counting, users
+from tests.simulation import counting, test_datasets, users
 from tests.simulation.scenarios import finished, followers, holders, play, request, training
 from tests.simulation.test_loading import requests
+from tests.simulation.test_own_share import as_if_many
 from tests.simulation.test_range_assignment import play_reassigning
 from tests.simulation.world import World
 
@@ -113,3 +114,38 @@ def test_among_many_nodes_a_loss_in_the_last_refit_costs_the_others_no_copies_or
     world.limits += [(grid_choice, "FEW_NODES", 4), (versions, "FIRST_SAVE_AFTER_S", 1000.0)]
     monkeypatch.setattr(Steps, "_seal", noting)
     play(story, world)
+
+
+async def lose_another_before_a_block_is_rebuilt(world, job):
+    """Returns the number of epochs that followed."""
+    await world.when(request("RunTrial"))
+    (first := followers(world)[0]).kill()
+
+    def kill_another(flight):
+        if flight.kind == "Rebuild" and not second:
+            second.append(next(place for place in followers(world) if place not in (first, flight.callee)))
+            epochs.append(flight.request.epoch.number)
+            world.scheduler.after(0.01, second[0].kill)
+            return 30.0
+
+    second, epochs = [], []
+    world.wires.delays.append(kill_another)
+    record = await finished(world, job)
+    assert not [event.text for event in record.events if event.kind == "failure" and "lost" not in event.text]
+    for place in (first, *second):
+        place.start()
+    return record.epoch - epochs[0]
+
+
+def test_a_block_whose_rows_have_been_read_again_is_built_in_the_next_epoch():
+    async def story(world):
+        await lose_another_before_a_block_is_rebuilt(world, await users.submit(world, grid=(6, 1, 1)))
+
+    play(story, World(0, 6))
+
+
+def test_a_datasets_lost_blocks_are_all_opened_in_one_epoch():
+    async def story(world, taps):
+        assert await lose_another_before_a_block_is_rebuilt(world, await taps.fit()) == 1
+
+    test_datasets.play(story, as_if_many(World(0, 8), nodes_a_spare=64))

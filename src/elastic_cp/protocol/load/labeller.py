@@ -204,7 +204,7 @@ class Labeller:
             block = m.BuiltBlock(
                 index, hashed, built.totals, built.extent, built.has_two_times, built.checksums
             )
-            rows_read = None if self._shuffler.plan.form.grid.in_hash_order else draft.receipts.rows
+            rows_read = None if self._has_opened_ranges else draft.receipts.rows
             return m.BuiltBlocks([block], built.tally, draft.receipts.unsent, rows_read)
 
         with span("finish"):

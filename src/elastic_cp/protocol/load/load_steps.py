@@ -210,10 +210,11 @@ async def rebuild(view: View, inputs: Inputs, layout: Layout, blocks: Sequence[i
     """For blocks of which no copy is left.
 
     Those that have all their rows get an epoch of their own, or failures could keep them from being stored.
-    So does each turn of those that there is no room to build at once.
+    So does each turn of those that there is no room to build at once. A dataset's are never stored.
     """
     drafts = shuffle_steps.drafted(view)[layout.grid]
-    filled = [b for b in blocks if (own := drafts[b].get(view.blocks[b])) and own.are_complete()]
+    unstored = () if layout.grid.in_hash_order else blocks
+    filled = [b for b in unstored if (own := drafts[b].get(view.blocks[b])) and own.are_complete()]
     due = await _make_room_to_build(view, layout, filled or blocks)
     if not filled:
         await fill_again(view, inputs, layout.grid, due)
