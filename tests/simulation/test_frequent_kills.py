@@ -1,11 +1,13 @@
 """What lets a fit end as machines go. See journal/bugs/a-fit-has-no-end-under-frequent-kills.md."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from elastic_cp.protocol.assignment import range_assignment
 from elastic_cp.protocol.load import grid_choice
+from elastic_cp.protocol.load.labeller import Labeller
 from elastic_cp.protocol.train import versions
 from elastic_cp.protocol.train.steps import Steps
 from tests.simulation import counting, test_datasets, users
@@ -121,16 +123,18 @@ async def lose_another_before_a_block_is_rebuilt(world, job):
     await world.when(request("RunTrial"))
     (first := followers(world)[0]).kill()
 
-    def kill_another(flight):
-        if flight.kind == "Rebuild" and not second:
-            second.append(next(place for place in followers(world) if place not in (first, flight.callee)))
-            epochs.append(flight.request.epoch.number)
+    async def kill_another(labeller, order, rebuild=Labeller.rebuild):
+        if not second:
+            heir = world.place(labeller._session.host.me.id)
+            second.append(next(place for place in followers(world) if place not in (first, heir)))
+            epochs.append(order.epoch.number)
             world.scheduler.after(0.01, second[0].kill)
-            return 30.0
+            await asyncio.sleep(30)
+        await rebuild(labeller, order)
 
     second, epochs = [], []
-    world.wires.delays.append(kill_another)
-    record = await finished(world, job)
+    with mock.patch.object(Labeller, "rebuild", kill_another):
+        record = await finished(world, job)
     assert not [event.text for event in record.events if event.kind == "failure" and "lost" not in event.text]
     for place in (first, *second):
         place.start()
