@@ -36,4 +36,4 @@ A node spends about 280 ns a row on `verify`: a sixth to read the factor, a quar
 - **`verify` and `assign` miss their 3 s, and no one function is the cause.** On a week of 42 million taps, four nodes of a busy host spent 11 and 12 processor seconds, and the client 1.2 and 1.7. In `verify` the model's value at the cells takes 18%, and nothing else over 6%. Eight lanes in place of four left that loop at 44 ns a cell. In `assign` the passes over each card take 40%, and its canonical order 9%. About 1.5 s then go to an export that the client reads back and writes again, which nodes could write once.
 - **The client's scheduler stays.** `verify` feeds each range's factor rows from the client as nodes become free, and a margin must be had on full disks, where no job can start. The leader already decides whose turn it is and which nodes a query gets.
 - Files without a key are still shuffled for a fit without riders. Their exact count of equal rows needs them to meet.
-- A range of `verify` is held in memory whole, so one card with a node's worth of rows does not fit.
+- A range of `verify` was held in memory whole, so one card with a node's worth of rows did not fit. That is [mended for a dataset's cards](bugs/verify-held-every-row-of-a-giant-card.md).

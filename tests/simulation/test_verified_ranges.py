@@ -15,7 +15,10 @@ from elastic_cp.protocol.core.tasks import beside
 from elastic_cp.protocol.query import scheduler, verification
 from elastic_cp.protocol.query.scheduler import run_query
 from elastic_cp.protocol.query.verification import Check, Reading
+from elastic_cp.tensor.arrays import as_arrow
 from elastic_cp.tensor.labelling.labels import Labels
+from elastic_cp.tensor.source import Batch, Mode
+from elastic_cp.tensor.verify import ranges
 from elastic_cp.tensor.verify.ranges import Model, Rows, range_of
 from tests.simulation.scenarios import request
 from tests.simulation.stored_datasets import NAME
@@ -157,3 +160,29 @@ def test_a_check_outlives_nodes_that_fail_one_after_another(seed):
             step()
 
     with_a_dataset(story, seed)
+
+
+def test_a_range_holds_a_giant_cards_cells_and_not_its_rows(monkeypatch):
+    random, labels = np.random.default_rng(0), [Labels(np.arange(size)) for size in (60, 8, 3)]
+    long, *others = (Rows(own, random.random((len(own), 2))) for own in labels)
+    modes, sizes = (
+        [Mode(name=name, kind="integer", label_type="int64") for name in "abc"],
+        [[len(own)] for own in labels],
+    )
+    model = Model(modes, 0, others, [1.0, 2.0], "poisson", EPSILON, False, None, sizes, 100)
+    cards = np.where(random.random(20_000) < 0.99, 7, random.integers(60, size=20_000))
+    rows = np.array([cards, random.integers(8, size=len(cards)), random.integers(3, size=len(cards))])
+
+    def summed(most):
+        monkeypatch.setattr(ranges, "MOST_UNSUMMED_ROWS", most)
+        summer, held = ranges.RangeSummer(model, long, len(cards)), []
+        for part in np.split(rows, 100, axis=1):
+            summer.add(Batch(list(map(as_arrow, part)), np.ones(part.shape[1])), "the input")
+            held.append(sum(len(own.keys) for own in summer._packed))
+        return summer.sums(), max(held)
+
+    (plain, all_rows), (folded, held) = summed(len(cards)), summed(500)
+    assert (all_rows, plain.nnz) == (len(cards), len(np.unique(rows.T, axis=0))) and held <= 500
+    assert (folded.nnz, folded.total) == (plain.nnz, plain.total)
+    assert all(map(np.array_equal, folded.margins, plain.margins))
+    assert folded.terms == pytest.approx(plain.terms, rel=1e-12)

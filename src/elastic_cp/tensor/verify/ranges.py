@@ -1,5 +1,6 @@
 """The sums of one range of the long mode's labels, by their hashes. All rows of a cell are in one range."""
 
+import threading
 from typing import TypeAlias
 
 import msgspec
@@ -16,9 +17,11 @@ from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Batch, Mode
-from elastic_cp.tensor.verify.buckets import Packed
+from elastic_cp.tensor.verify.buckets import Batches, Packed
 from elastic_cp.tensor.verify.entries import Entries, comparable
 
+MOST_UNSUMMED_ROWS = 1 << 25
+"""Several usual ranges. Beyond that, most are a giant card's, which has far fewer cells."""
 _TILE_ROWS = 1 << 12
 """Columns are turned into rows in tiles, which stay in the cache."""
 
@@ -107,12 +110,24 @@ class RangeSummer:
         self._factors = [*model.others[: model.long_mode], long, *model.others[model.long_mode :]]
         self._entries = Entries(model.modes, [own.labels.to_arrow() for own in self._factors], rows, None)
         self._packed: list[Packed] = []
+        self._adding, self._rows, self._cells = threading.Lock(), 0, 0
         self._mask = model.mask
         if model.mask and long.places is not None:
             self._mask = model.mask.taken(model.long_mode, long.places)
 
     def add(self, batch: Batch, place: str) -> None:
-        self._packed.append(self._entries.packed(batch, range(self._entries.buckets.count), place))
+        """The sum of signed values depends on their order, so those are all kept."""
+        buckets = self._entries.buckets
+        packed = self._entries.packed(batch, wanted := range(buckets.count), place)
+        with self._adding:
+            self._packed.append(packed)
+            self._rows += len(packed.keys)
+            if self._loss.nonnegative and self._rows > max(MOST_UNSUMMED_ROWS, 2 * self._cells):
+                batches = Batches(self._packed)
+                self._packed = [
+                    buckets.pack(*own, wanted) for at in wanted for own in buckets.cells(batches, at)
+                ]
+                self._rows = self._cells = sum(len(own.keys) for own in self._packed)
 
     def sums(self) -> RangeSums:
         model, long, at = self._model, self._long, self._model.long_mode
