@@ -72,3 +72,23 @@ The floats have about 26 bits of entropy each, which is 0.84 GB, or 2.3 s of tha
 
 - Rounding them to 15 bits of mantissa would save a quarter. They are fitted to about 0.3%, but the export would no longer be the version that was scored.
 - An earlier pass's values could go ahead, and only the differences at the end. We estimate 9 bytes a card, with the client writing all the Parquet.
+
+## The two ends of the command
+
+These are of a warm refresh on 24 nodes with TLS and etcd, on one busy machine, with 12,000 stations. We changed none of them.
+
+| Before the job can start | Seconds |
+|---|---|
+| Imports | 0.45 |
+| Reading the warm start | 0.18 |
+| Connecting, and comparing the input | 0.09 |
+| Creating the job, and sending it the warm start | 0.08 |
+
+| After the last pass | Seconds |
+|---|---|
+| From the preview to the first request for a file, mostly to number the components | 0.09 |
+| From the last file and the comparison with earlier weeks to the exit | 0.03 |
+
+At full size the client's core was busy for nearly all of its 1.1 s before the submission, so connecting beside the imports would gain little. About 0.3 s would come from submitting the add before the warm start is read, but a refusal of the warm start must change nothing.
+
+We suspected that the threads which write the sums and compare the weeks keep the interpreter's lock from the loop that decrypts. Beside them it still decrypted 650 to 1,200 MB/s, and a shorter switch interval made no steady difference.
