@@ -29,6 +29,9 @@ def main() -> None:
     except SystemExit as end:
         status = int(end.code or 0)
         raise
+    finally:
+        if interrupts := sys.modules.get("elastic_cp.client.interrupts"):
+            atexit.unregister(interrupts.wait_for_abandoned)
 
 
 def _run() -> None:

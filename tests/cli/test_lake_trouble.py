@@ -91,6 +91,31 @@ def test_a_signal_ends_the_wait_for_a_tables_file(lakes, kind):
             command.communicate()
 
 
+def test_so_does_one_that_reaches_another_thread(lakes):
+    has_ended, is_late, once = threading.Event(), threading.Event(), threading.Lock()
+
+    def answer(request):
+        if request.method != "GET" or ".parquet" not in request.path:
+            return request.passed_on()
+        if once.acquire(blocking=False):
+            has_ended.wait(0.5)  # Until the main thread sleeps.
+            signal.pthread_kill(threading.get_ident(), signal.SIGUSR1)
+        if not has_ended.wait(25):
+            is_late.set()
+            has_ended.set()
+        return request.passed_on()
+
+    before = signal.signal(signal.SIGUSR1, lambda *_: sys.exit())
+    with front(answer):
+        try:
+            with pytest.raises(SystemExit):
+                read(lakes["iceberg"])
+        finally:
+            has_ended.set()
+            signal.signal(signal.SIGUSR1, before)
+    assert not is_late.is_set()
+
+
 ABANDONING = """
 import os, sys, threading, weakref
 from concurrent.futures import CancelledError, Future
@@ -118,6 +143,15 @@ __main__.main()
 def test_python_is_not_shut_down_under_an_abandoned_call():
     ended = subprocess.run([sys.executable, "-c", ABANDONING], capture_output=True, text=True)
     assert (ended.returncode, ended.stdout, ended.stderr) == (143, "cleaned up\n", "")
+
+
+def test_a_program_lets_an_abandoned_call_return_before_python_shuts_down():
+    program = ABANDONING.replace("cli.main = command\n__main__.main()", "command()").replace(
+        "threading.Event().wait",
+        "lambda: (threading.main_thread().join(), __import__('time').sleep(0.2), print('returned'))",
+    )
+    ended = subprocess.run([sys.executable, "-uc", program], capture_output=True, text=True)
+    assert (ended.returncode, ended.stdout, ended.stderr) == (143, "cleaned up\nreturned\nshut down", "")
 
 
 def test_an_outage_at_the_very_first_request_is_waited_out(lakes, monkeypatch):

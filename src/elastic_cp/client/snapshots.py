@@ -6,6 +6,7 @@ import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -121,10 +122,12 @@ def _iceberg_batches(table: Any) -> Iterator[pa.RecordBatch]:
     from elastic_cp.client.iceberg_files import Files
 
     try:
-        files = list((scan := table.scan()).plan_files())
+        files = list(interruptibly((scan := table.scan()).plan_files))
         reader = ArrowScan(scan.table_metadata, scan.io, scan.projection(), scan.row_filter)
         for start in range(0, len(files), _FILES_AT_ONCE):
-            yield from reader.to_record_batches(files[start : start + _FILES_AT_ONCE])
+            batches = reader.to_record_batches(files[start : start + _FILES_AT_ONCE])
+            while (batch := interruptibly(partial(next, batches, None))) is not None:
+                yield batch
     finally:
         if isinstance(table.io, Files):
             table.io.end()
