@@ -20,6 +20,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.changes import compaction, rewriter, write_steps
 from elastic_cp.protocol.core import bounds, codec, placement, registry
 from elastic_cp.protocol.core.datasets import Change, DatasetRecord, TileFile
+from elastic_cp.protocol.core.mesh import arrange
 from elastic_cp.protocol.core.ports import Epoch, Member
 from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.stored import Named, Stored
@@ -72,7 +73,7 @@ class Leader:
             NODES,
             NODES,
             {},
-            None,
+            arrange(NODES, NODES),
         )
         self.writer = SimpleNamespace(
             record=JobRecord(id="job", submitted_at=0, spec=self.spec), uncommitted=None

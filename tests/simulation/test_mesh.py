@@ -43,13 +43,13 @@ def test_survivors_keep_their_places_and_reach_each_other_in_two_hops(seed):
 def test_a_shuffled_row_crosses_the_network_once_and_on_an_open_connection(seed):
     known = [replace(node, address=node.id) for node in cluster(16, 8)]
     left = random.Random(seed).sample(known, len(known) - 4)
-    mesh, machines = for_shuffles(known, left), {node.address: node.machine for node in known}
-    assert for_shuffles(known, known).width == mesh.width == 16
+    mesh, machines = for_shuffles(known, arrange(known, left)), {node.address: node.machine for node in known}
+    assert for_shuffles(known, arrange(known, known)).width == mesh.width == 16
     for source, destination in itertools.product((node.address for node in left), repeat=2):
         hop = mesh.next_hop(source, destination)
         assert machines[hop] in (machines[source], machines[destination])
         assert hop == destination or {source, destination} <= {*mesh.peers(hop)}
-    assert for_shuffles(single := addressed(128), single) == arrange(single, single)
+    assert for_shuffles(single := addressed(128), square := arrange(single, single)) is square
 
 
 @pytest.mark.parametrize("count", [36, 37, 64])

@@ -7,7 +7,7 @@ import functools
 import itertools
 import math
 import zlib
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -93,19 +93,20 @@ def arrange(known: Iterable[Member], present: Collection[Member]) -> Mesh:
     return Mesh(tuple(places), group_size(len(places)))
 
 
-def for_shuffles(known: Sequence[Member], present: Collection[Member]) -> Mesh:
-    """Where machines have several nodes, each column is a machine. Otherwise it is the mesh of `arrange`.
+def for_shuffles(known: Iterable[Member], square: Mesh) -> Mesh:
+    """The nodes of `square`. Where machines have several, each column is a machine.
 
     One of two hops then stays within a machine. See journal/the-first-half-of-a-keyed-refresh.md.
     """
-    square, addresses = arrange(known, present), {member.id: member.address for member in present}
+    if square.height < 2 or square.height + square.width > MOST_PEERS:
+        return square
     ordered = sorted((member for member in known if member.works), key=lambda each: (each.machine, each.id))
     columns = [
-        [addresses.get(member.id) for member in own]
+        [member.address if member.address in square else None for member in own]
         for _, own in itertools.groupby(ordered, lambda each: each.machine)
     ]
     places = tuple(itertools.chain(*itertools.zip_longest(*columns)))
-    if square.height < 2 or places.count(None) > MOST_GAPS * len(places):
+    if places.count(None) > MOST_GAPS * len(places):
         return square
     mesh = Mesh(places, len(columns))
     return mesh if min(mesh.height, mesh.width) > 1 and mesh.height + mesh.width <= MOST_PEERS else square

@@ -64,7 +64,7 @@ async def prepared(
         if not (node in drafted[block] and drafted[block][node].are_complete())
     ]
     due = by_node(view.blocks, lacking)
-    mesh = for_shuffles(view.cluster.members.known(), view.unburdened)
+    mesh = for_shuffles(view.cluster.members.known(), view.mesh)
     places = stored_format.pack(({block: node.address for block, node in placed.items()}, mesh, []))
     how = view.epoch, view.writer.record.reading, form, spec.options, question.loss, places, 0.0
     prepare = Prepare(*how, squeeze=False, opens_ranges=True, shunned=stragglers.slowest(view))

@@ -173,7 +173,7 @@ async def _complete(
 ) -> None:
     """Pieces go to whichever node is free and can read them."""
     spec, pieces, work = view.spec, pieces_of(inputs), _lacking(view, form, placed)
-    mesh = for_shuffles(view.cluster.members.known(), view.unburdened)
+    mesh = for_shuffles(view.cluster.members.known(), view.mesh)
     prepare = m.Prepare(
         view.epoch,
         view.reading,

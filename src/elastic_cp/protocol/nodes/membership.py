@@ -409,7 +409,8 @@ class Membership:
 
     def meshes(self) -> list[Mesh]:
         """Of the usable workers."""
-        return list(dict.fromkeys(each(self.known(), self.usable()) for each in (arrange, for_shuffles)))
+        square = arrange(known := self.known(), self.usable())
+        return list(dict.fromkeys([square, for_shuffles(known, square)]))
 
     def cuts(self, lasting_s: float) -> list[tuple[Member, Member]]:
         """Pairs of live nodes of which the first has been unable to reach the second for this long."""
