@@ -14,3 +14,6 @@ That constant was chosen on this case. Counting 96 for training too would have r
 **Test.** `tests/model/test_grouping_memory.py` holds the constant against the traced peak.
 
 **Cost.** A job with a long shared mode at a low rank needs more free memory to be admitted.
+
+**It came back** at 94699a4e, with 0.85 of the peak. The nodes were as estimated, but the client had grown from 60 MB to 340. It now writes the result's sums by label while the fit runs, which takes 160 bytes a label,
+and the estimate gave it a fixed 150 MB. With those counted the case has 1.08, and its control 1.33. `test_the_clients_sums_of_a_wide_mode_are_counted` holds the estimate against that peak.

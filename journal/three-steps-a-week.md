@@ -1,0 +1,53 @@
+# Three steps a week
+
+## The problem
+
+On 512 nodes of 64 machines, a keyed refresh at 94699a4e trained for 4.4 s in six steps, and saved for 1.2. [The closing step](closing-the-center.md) then added an exchange. The aim was 2.3 s from the first pass to the commit.
+
+This is the quickest of three clean refreshes at c34cfd08, on quicker machines. It took 3.2 s.
+
+| Seconds | Median node | Until the last is ready | From the seal until the median has its rows |
+|---|---|---|---|
+| First rows | 0.10 | | |
+| First pass | 0.20 | 0.58 | 0.15 |
+| Second pass, cut short on 26 blocks | 0.17 | 0.40 | 0.18 |
+| Closing step, in which those complete it | 0.00 | 0.16 | 0.24 |
+| Last refit | 0.11 | 0.39 | 0.25 |
+| Save, third copies and commit | 0.13 | 1.03 | |
+
+**Our wrong guess was the leader.** It had computed for half of the training. Here it used 0.9 s of 2.7, but a seal took 1 ms, and the owners began to apply it about 15 ms later. In a simulated profile, repairs and the rebalancer took over a third of its time, and the steps a tenth. Sealing elsewhere would gain under 0.1 s in all, and recovery rests on the leader's seals, so it stays.
+
+**The tails are slow hosts.** The last dozen nodes of a step lie on two to six machines, which had a core for about half of the time.
+
+## What changed
+
+| Change | What it gains by itself | Its cost |
+|---|---|---|
+| **Each machine adds up its own nodes' counts,** and then each run of nine machines. That was only done up to 32 machines. Beyond, a row of the mesh did it, so two thirds of every node's 1.56 MB crossed the tunnel, both ways. | A machine sent about 18 MB in an exchange, and now sends 3 (computed). | A hop more each way |
+| **A pass that is likely to be the last closes the center.** It waits for all blocks, and sends whole counts. That is a warm fit's second pass, or one of the first four after a residual under 5. | The closing step: 0.40 s above, less about 0.1 for the pass that is no longer cut | If the fit goes on, that step has waited for its slowest block. |
+| **A warm fit's first pass is cut** when nine in ten are ready, since the second replaces its counts | 0.27 s above, from nine in ten to the last | The cut blocks are less far along. |
+| **A warm fit tries its last refit after the third pass too** | One step of six, below | A refit in vain, if the residual falls less than five times |
+
+None of these changes what "converged" needs. In `test_cuts.py`'s tensor, six warm fits with up to four slow blocks of 40 end within 0.005% of their earlier fits. Their virtual time is between 0.73 and 1.01 of what it was.
+
+Eight real fits of 39 million nonzeros on 12 nodes, seven of them with one or two nodes killed 0.2 to 0.5 s into training, all converged within 0.02% of each other, with every check on.
+
+## Why one week took six steps
+
+A cold fit stops as soon as its residual is under 1, and the week after it starts from there. We found the same six steps with 300,000 riders at 300 stations:
+
+| Step | 1 | 2 | 3, a refit in vain | 4 | 5 | 6, the refit |
+|---|---|---|---|---|---|---|
+| The residual, in the week after the cold fit | | 3.7 | 2.2 | | 0.42 | |
+| In the week after that | | 2.6 | 1.2 | | 0.26, in the refit | |
+
+So the first refit came too early, and the second too late: the first pass with momentum cuts the residual five times, where the controller expected the fall of the pass before. From another cold fit of the same data, both weeks took three steps.
+The run at full size has no record of its residuals, so that this was its cause is an inference. It was the week after the cold fit. Another refresh at c34cfd08 took a step more because four blocks were late for the second, which can no longer happen. The trace's seals now have the residual.
+
+## Not built
+
+| Option | Why |
+|---|---|
+| A refit's exchange that reads no shared rows | With sums by machine it would save about 50 ms, and needs a second kind of exchange. |
+| Saving a block's riders as soon as it has refitted them | The slow machines are last in both, and the others' copies would reach them during their refit. |
+| Sums that go up before the seal | The seal is 15 ms of a step. |
