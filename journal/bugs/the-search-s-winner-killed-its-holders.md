@@ -1,6 +1,6 @@
 # On hundreds of machines, what a wide tensor's search found killed its three holders
 
-Status: mended, but not tried at full size. The fetch is still slow.
+Status: fixed, and rehearsed with as many owners.
 
 **Found** at 459a542b on 496 one-core machines of 4 GB, with [a tensor of Amazon's shape](../touched-rows.md) in 489 blocks, at rank 32. Three nodes grew to 3.4 GB and were killed, which failed the job. No other passed 1.44 GB.
 
@@ -14,10 +14,24 @@ Measured alone, 11 replies of 30 MB hold 330 MB, and 35 hold 1,050 MB. A holder 
 
 | Option | |
 |---|---|
-| The coordinator starts a wide tensor's owners in turns, which fetch 1 GiB together | Chosen. Here that is about 35 owners, so 32 nodes work as before. It bounds a holder even if the others are lost. |
-| Requests for one file share a copy | It would cover every file, but changes every read and when damage is noticed. Not built. |
-| An owner gets only its own rows, or the file goes down the tree | It would also save the time below. Not built. |
+| The coordinator starts a wide tensor's owners in turns, which fetch 1 GiB together | The first remedy. It bounded a holder's memory, but they still had to send 15 GB, for about a minute. |
+| Requests for one file share a copy | It would cover every file, but changes every read and when damage is noticed, and saves no time. Not built. |
+| **One owner in 24 fetches the file, and gives the others the rows that match their labels** | Chosen. The holders send 21 copies in place of 490. It also serves a warm start's first file, which has every label. |
 
-**Test.** `test_the_owners_of_a_wide_tensor_fetch_what_was_found_in_turns`, in the simulator. Without the fix, four owners of four fetched at once.
+**Test.** `test_one_owner_of_a_wide_tensor_fetches_what_was_found_for_the_others`, in the simulator. It replaces the test of the turns.
 
-**What remains,** by calculation. The holders still send 15 GB, which takes about a minute at 90 MB/s each. A narrow tensor's first rows are smaller, and are still fetched by all at once. Training has never begun at this size, so it may have faults of its own.
+**The rehearsal** is `benchmarks/many_owners.py`: 512 nodes on one computer of 32 cores, which take themselves for 64 machines. The tensor has a 32nd of Amazon's labels and rows, in 504 blocks, which 256 of the nodes held. There are 466 owners. One run of each:
+
+| | c34cfd08 | With the fix, and [sums by machine](../three-steps-a-week.md) |
+|---|---|---|
+| Fit, and exchanges | 0.29205, 6 | 0.29206, 6 |
+| Seconds | 92 | 77 |
+| Files fetched between machines, and from the busiest holder | 5,427 and 2,779 MB | 235 and 157 MB |
+| Shared rows between machines | 25.0 GB | 11.1 GB |
+| The median node's peak | 114 MB | 127 MB |
+| The second and third largest | 783 and 676 MB | 507 and 501 MB |
+
+The largest peak was 975 MB in both. We take it for the leader's, whose orders name every owner for every block, and so do not grow with the modes. That was not confirmed. The searchers take 500 MB, since their samples are as large as at full size.
+Times 32, a machine sends about 0.9 GB in each exchange, which is 3 s at 300 MB/s.
+
+**What remains.** A fixed mode's owners still read all of its rows. The closing step and the last refit's step each move the shared rows once more.
