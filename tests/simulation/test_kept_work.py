@@ -8,8 +8,11 @@ import pytest
 from elastic_cp.protocol.changes import next_version, write_steps
 from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.listing import union
 from elastic_cp.protocol.load import shuffler
+from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.tensor.audit.findings import FailedCheck
+from elastic_cp.tensor.input import stamps
 from tests.simulation.scenarios import finished, followers, holders, reply, request, written
 from tests.simulation.test_datasets import play
 from tests.simulation.test_refresh import refresh
@@ -103,6 +106,52 @@ def test_only_a_lost_machines_ranges_are_written_again(plant, kind, moment, vict
                 == 1
             )
 
+    work.play(story)
+
+
+@pytest.mark.parametrize("trouble", [None, "other bytes", "written to"])
+def test_rows_from_a_lost_machines_copy_of_a_file_are_kept_if_the_other_copy_is_the_same(
+    plant, monkeypatch, trouble
+):
+    work, looks = Work(plant), Counter()
+
+    def machine():
+        return asyncio.get_running_loop().name.partition(".")[0]
+
+    def stamp(path):
+        looks[machine(), path] += 1
+        is_written = trouble == "written to" and machine() == lost.machine and looks[machine(), path] > 1
+        return 1, 1, hash(machine()) + is_written
+
+    @plant(Reader, "hash_files")
+    async def differing(hash_files, reader, asked):
+        found = await hash_files(reader, asked)
+        return (
+            [own[::-1] for own in found]
+            if trouble == "other bytes" and lost and machine() == lost.machine
+            else found
+        )
+
+    async def story(world, taps):
+        nonlocal lost
+        lost, other = followers(world)[:2]
+        monkeypatch.setattr(stamps, "stamp", stamp)
+
+        @plant(union, "_source")
+        def on_two(source, copies, machines):
+            return source({own.machine: copies[own.machine] for own in (lost, other)}, machines)
+
+        world.wires.delays.append(
+            lambda flight: flight.kind == "FindRewritten" and flight.callee is lost and 9.0
+        )
+        job = await change("add", taps)
+        await world.when(request("Rewrite"), lambda _: lost.lose_power())
+        assert (await finished(world, job)).rewrites == bool(trouble)
+        assert lost in {place for _, place in work.read}
+        if not trouble:
+            work.assert_only_the_share_of(lost)
+
+    lost = None
     work.play(story)
 
 

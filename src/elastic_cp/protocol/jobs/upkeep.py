@@ -462,7 +462,7 @@ class Upkeep:
             last.note_found(title(record))
         topology = Topology(usable, by_names=not self._is_in_a_hurry())
         await repair_plan.copy_once(self.down(), short, found, usable, topology, sound)
-        last.note_copied(title(record))
+        last.note_copied(title(record), len({node.machine for node in usable}))
         return bool(short)
 
     async def _make_copies(

@@ -2,6 +2,9 @@
 
 Stamps are enough, unless the inodes' change times keep moving and so no longer tell a write from a `chmod`.
 Then each batch gets a digest, and a second reading shows whether the rows have changed.
+
+Copies of a file on several machines have different stamps. An add hashes its files anyway, so its rows
+travel with the digest of such a file in the place of its stamp.
 """
 
 import contextlib
@@ -23,6 +26,17 @@ from elastic_cp.tensor.source import Batch
 
 Read = Callable[[], Iterator[Batch]]
 
+MOST_COMPARED_BYTES = 256 << 20
+"""Each node that reads a piece of such a file hashes all of it."""
+
+
+def is_known_by_digest(source: Source) -> bool:
+    return len(source.machines or ()) > 1 and source.file.size <= MOST_COMPARED_BYTES
+
+
+def stamp_of_digest(digest: str) -> Stamp:
+    return 0, 0, int(digest, 16)
+
 
 class Notes:
     """Its methods block on the disk."""
@@ -32,6 +46,8 @@ class Notes:
         """From before the node began to read each file."""
         self.borrowed: dict[str, Stamp | None] = {}
         """By the name of a copy, the stamp of the file itself. Its lender looks for changes."""
+        self.hashed: dict[str, str] = {}
+        """The digests of whole files, by name."""
         self.digests: dict[str, list[tuple[Read, list[int]]]] = defaultdict(list)
         """Each reading of a piece, with a digest for each batch that it got to."""
 

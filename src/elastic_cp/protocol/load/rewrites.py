@@ -4,6 +4,7 @@ The node that read them may be gone, with what it had noted. But each block's re
 stamps under which its pieces were read, which the files' present stamps must give again. Copies of a file
 have stamps of their own, so they can be judged only if two of a file's machines agree, or it has only one.
 For a folder that all machines saw, later ones that see it too take the place of those that are gone.
+An add's rows from copies have the digests of their files, which any copy must give again.
 Rows that cannot be judged are read again, but at most twice.
 """
 
@@ -11,10 +12,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from elastic_cp.protocol.changes.add import file_checks
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import messages as m
+from elastic_cp.protocol.load.notes import is_known_by_digest, stamp_of_digest
 from elastic_cp.protocol.load.shuffle_steps import pieces_of
 from elastic_cp.tensor.input.stamps import Stamp
 from elastic_cp.tensor.scatter.receipts import Receipts, stamp_hashes
@@ -26,7 +29,14 @@ async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts], *, doub
     nodes = {node.machine: node for node in view.members}
     usable = nodes.keys() - view.hung.keys() - view.blind.faults.keys()
 
-    held = {holders: [file.path for file in files] for holders, files in inputs.by_holders().items()}
+    copied = [own for own in inputs.sources if view.spec.change and is_known_by_digest(own)]
+    by_digest = {
+        path: stamp_of_digest(own) for path, own in (await file_checks.digests(view, copied)).items()
+    }
+    held = {
+        holders: [file.path for file in files if file.path not in by_digest]
+        for holders, files in inputs.by_holders().items()
+    }
 
     async def stamps(holders: frozenset[str], paths: list[str]) -> dict[str, Stamp | None]:
         request = m.ReadStamps(view.epoch, tuple(paths))
@@ -37,8 +47,8 @@ async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts], *, doub
             return {}
         return {path: stamp for path, stamp in zip(paths, answers[0], strict=False) if stamp or not stand_ins}
 
-    found = await every(stamps(*each) for each in held.items())
-    now = {path: stamp for each in found for path, stamp in each.items()}
+    found = await every(stamps(*each) for each in held.items() if each[1])
+    now = by_digest | {path: stamp for each in found for path, stamp in each.items()}
     paths = [source.name for source, _ in pieces_of(inputs)]
     by_piece = np.array([stamp_hashes(piece, now.get(path)) for piece, path in enumerate(paths)], np.uint64)
     unjudged = {path for own in held.values() for path in own} - now.keys()

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import deque
-from collections.abc import Awaitable, Iterator, Sequence
+from collections.abc import Awaitable, Iterable, Iterator, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -23,10 +23,12 @@ from elastic_cp.protocol.load import messages as m
 from elastic_cp.protocol.load.bundle import Bundle
 from elastic_cp.protocol.load.courier import Courier
 from elastic_cp.protocol.load.drafts import Drafts, Split
+from elastic_cp.protocol.load.notes import is_known_by_digest, read_stamps, stamp_of_digest
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.load.shared_chunks import Lender, chunk_of
 from elastic_cp.tensor.blocks.draft import Draft
 from elastic_cp.tensor.input.batch_reader import Joined
+from elastic_cp.tensor.input.stamps import Stamp
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.layout.needs import Extent, split_rows
 from elastic_cp.tensor.layout.survey import Survey, survey
@@ -133,11 +135,6 @@ class Shuffler:
         self._unasked.extend(request.orders)
         superseded = await self._superseded(plan, request.orders)
         bundle = Bundle(request.orders, read, read_joined, superseded, sends_keys=form.has_keys)
-        paths = {order.number: order.source.name for order in request.orders}
-
-        def with_stamp(stretch: Stretch) -> Stretch:
-            return replace(stretch, stamp=stamp_hashes(stretch.piece, notes.stamps.get(paths[stretch.piece])))
-
         keeps = plan.keeps_chunks and self._drafts.kept_bytes < MOST_KEPT_SHARE * self._session.pool.budget
 
         def split_next(rows: int, arena: Arena | None, on_step: OnStep) -> Split:
@@ -160,7 +157,7 @@ class Shuffler:
             )
             if chunks:
                 self._row_bytes = sum(map(len, chunks.values())) / max(1, bundle.rows - before)
-            return Split(tuple(map(with_stamp, noted.values())), chunks)
+            return Split(tuple(noted.values()), chunks)
 
         is_remote = any(objects.is_url(order.source.file.path) for order in request.orders)
         digests: dict[str, str] = {}
@@ -173,6 +170,7 @@ class Shuffler:
                 with span("read"):
                     work = partial(split_next, rows, arena)
                     made = await self._reader.watched("the input", work, plan.read_patience_s)
+            made = made._replace(stretches=await self._stamped(request, made.stretches))
             if keeps and made.stretches:
                 self._drafts.keep(made)
             parcels = made.parcels(blocks)
@@ -242,9 +240,49 @@ class Shuffler:
     async def _digests(self, orders: Sequence[m.ReadOrder]) -> dict[str, str]:
         """A file is hashed where it has just been decoded, so the disk serves the decoders first."""
         ended = (own.source for own in orders if own.piece + 1 == own.source.file.pieces)
-        files = tuple(own for own in ended if not objects.is_url(own.name))
-        found = await self._reader.hash_files(m.HashFiles(files)) if files else []
-        return {own.file.path: digest for own, digest in zip(files, found, strict=True)}
+        await self._hash(files := [own for own in ended if not objects.is_url(own.name)])
+        return {own.file.path: self._drafts.notes.hashed[own.name] for own in files}
+
+    async def _hash(self, sources: Iterable[Source]) -> None:
+        hashed = self._drafts.notes.hashed
+        if files := {own.name: own for own in sources if own.name not in hashed}:
+            hashed.update(
+                zip(files, await self._reader.hash_files(m.HashFiles((*files.values(),))), strict=True)
+            )
+
+    async def _stamped(self, request: m.Shuffle, stretches: Sequence[Stretch]) -> tuple[Stretch, ...]:
+        """A digest vouches for rows only if the file has stood still from before their reading until now."""
+        notes, sources = self._drafts.notes, {order.number: order.source for order in request.orders}
+        copied = {
+            own.piece: sources[own.piece]
+            for own in stretches
+            if request.hashes and is_known_by_digest(sources[own.piece])
+        }
+        await self._hash(copied.values())
+        paths = sorted({own.name for own in copied.values() if not own.upload})
+        now = dict(zip(paths, await read_stamps(self._reader, paths), strict=False)) if paths else {}
+
+        def stamp(own: Stretch) -> Stamp | None:
+            source = sources[own.piece]
+            if (
+                own.piece in copied
+                and not source.upload
+                and now.get(source.name) != notes.stamps[source.name]
+            ):
+                return 0, 0, -1 - own.start
+            if own.start:
+                return None
+            return (
+                stamp_of_digest(notes.hashed[source.name])
+                if own.piece in copied
+                else notes.stamps.get(source.name)
+            )
+
+        def hashes(own: Stretch) -> tuple[int, int]:
+            visible, whole = stamp_hashes(own.piece, stamp(own))
+            return 0 if own.start else visible, whole
+
+        return tuple(replace(own, stamp=hashes(own)) for own in stretches)
 
     async def _has_room_for(self, sending: asyncio.Task[None], size: int) -> bool:
         """Waits until it has, or the chunks have arrived."""

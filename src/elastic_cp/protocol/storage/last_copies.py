@@ -4,14 +4,19 @@ A thread's priority cannot do that: it gives a copy no part of a link, a disk or
 """
 
 import asyncio
+import logging
 import math
 
 from elastic_cp.protocol.core.tasks import Signal, now
 
 THIRD_COPIES_S = 15.0
-"""Jobs wait for second copies however long those take, and then at most this for the rest of the repair."""
+FEW_MACHINES = 16
+"""Jobs wait for second copies however long those take. Among few machines, where the next two losses may well
+take both, they then wait so long for the rest of the repair."""
 BRIEF_S = 0.5
 """A repair that takes no longer stops no job that is at work, and is no stall."""
+
+log = logging.getLogger(__name__)
 
 
 class LastCopies:
@@ -21,16 +26,17 @@ class LastCopies:
         self._changed = Signal()
 
     def note_found(self, dataset: str) -> None:
+        log.info("jobs wait, since %s has files on only one machine", dataset)
         self._until[dataset] = math.inf
         self._changed.notify()
 
     def are_in(self, dataset: str) -> bool:
         return self._until.get(dataset) == math.inf
 
-    def note_copied(self, dataset: str) -> None:
+    def note_copied(self, dataset: str, machines: int) -> None:
         """Each has been tried once. What cannot be copied holds up no job."""
         if self.are_in(dataset):
-            self._until[dataset] = now() + THIRD_COPIES_S
+            self._until[dataset] = now() + THIRD_COPIES_S * (machines <= FEW_MACHINES)
             self._changed.notify()
 
     def note_repaired(self, dataset: str) -> None:

@@ -49,7 +49,7 @@ class Stretch(msgspec.Struct, frozen=True, array_like=True):
     unsent: Unsent | None = None
     """For the piece's last stretch: of the whole piece. The first of a run of small files has that of all."""
     stamp: tuple[int, int] = (0, 0)
-    """For the piece's first stretch: the `stamp_hashes` from before it was read."""
+    """For the piece's first stretch: the `stamp_hashes` from before it was read. Others may spoil the sum."""
 
 
 class Receipts(msgspec.Struct):
@@ -61,7 +61,7 @@ class Receipts(msgspec.Struct):
     rows: int = 0
     unsent: Unsent = Unsent()
     stamps: tuple[int, int] = (0, 0)
-    """Those of the pieces' first stretches, joined by exclusive or."""
+    """Those of the stretches, joined by exclusive or."""
 
     @classmethod
     def none(cls, pieces: int) -> "Receipts":
@@ -80,8 +80,7 @@ class Receipts(msgspec.Struct):
         if not all(map(self._is_next, stretches)):
             raise ValueError("a chunk overlaps an earlier one, or leaves a gap after it")
         for each in stretches:
-            if each.piece not in self.begun:
-                self.stamps = self.stamps[0] ^ each.stamp[0], self.stamps[1] ^ each.stamp[1]
+            self.stamps = self.stamps[0] ^ each.stamp[0], self.stamps[1] ^ each.stamp[1]
             self.rows += each.stop - each.start
             self.begun[each.piece] = each.stop
             if each.unsent is not None:
