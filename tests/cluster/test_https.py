@@ -147,3 +147,16 @@ def test_a_post_goes_on_with_the_handshake_of_one_that_was_given_up(tmp_path):
         asyncio.run(main(listener))
         with pytest.raises(BlockingIOError):
             listener.accept()
+
+
+def test_an_answer_wakes_only_the_next_of_a_clients_waiting_posts(tmp_path):
+    """A gateway's calls share one poster."""
+
+    async def scenario(poster, address):
+        distance.measure(asyncio.get_running_loop())
+        looks, wait_s = [], poster._wait_s
+        poster._wait_s = lambda address: looks.append(None) or wait_s(address)
+        await asyncio.gather(*(poster.post(address, "/", b"ping") for _ in range(40)), return_exceptions=True)
+        assert len(looks) < 4 * 40
+
+    run(tmp_path, scenario)

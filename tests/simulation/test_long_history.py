@@ -5,9 +5,10 @@ import asyncio
 from msgspec.structs import replace
 
 from elastic_cp.protocol.access import sights
+from elastic_cp.protocol.jobs.upkeep import Upkeep
 from tests.simulation import users
 from tests.simulation.dataset_users import Taps
-from tests.simulation.scenarios import finished, play, training
+from tests.simulation.scenarios import finished, followers, play, training
 from tests.simulation.world import World
 
 LISTING_S = 60.0
@@ -112,3 +113,27 @@ def test_a_job_that_a_client_deletes_during_a_listing_is_not_taken_for_lost():
         assert world.records[job].deleted and not (await world.control.registry.rollback()).lost
 
     play(story, World(0))
+
+
+def test_a_running_job_is_repaired_before_the_rest_of_the_history_when_a_node_is_lost(plant):
+    turns = []
+
+    @plant(Upkeep, "_repair")
+    async def slowly(repair, upkeep, record):
+        turns.append(record.id)
+        await asyncio.sleep(2 * record.ended)
+        return await repair(upkeep, record)
+
+    async def story(world):
+        await users.assembled(world)
+        for _ in range(12):
+            await world.control.cancel(await users.submit(world))
+        job, lost = await training(world, exchanges=400), followers(world)[:2]
+        await asyncio.sleep(30)
+        for place in lost:
+            turns.clear()
+            place.kill()
+            await asyncio.sleep(8)
+            assert job in turns
+
+    World(0, 6).run(story)

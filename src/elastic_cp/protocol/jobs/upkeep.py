@@ -40,6 +40,7 @@ from elastic_cp.protocol.windows.parts import span_of_index
 REPAIR_AFTER_S = 2.0
 REPAIR_AGAIN_S = 30.0
 HURRIED_LOOK_S = 0.05
+LOOKED_AT_ONCE = 256
 TURN_S = 10.0
 """A job's repair that takes longer goes on beside the next job's."""
 AUDIT_EVERY_S = 120.0
@@ -118,14 +119,27 @@ class Upkeep:
                     self._audit = audit
                 self._sound = {key: each for key, each in self._sound.items() if key[1] == members.generation}
                 self._unsettle_if_due()
-                for record in map(self._latest, self._watched()):
-                    if self._is_due(record):
-                        is_running = isinstance(record, JobRecord) and not record.ended
-                        turn_s = 0.0 if is_running and self._is_in_a_hurry() else TURN_S
-                        await asyncio.wait([scope.spawn(self._take_turn(record))], timeout=turn_s)
-                    self._settle_if_whole(self._latest(record))
+                await self._go_round(scope, generation)
         finally:
             scope.close()
+
+    async def _go_round(self, scope: Scope, generation: int) -> None:
+        """When nodes come or go, a long history gives way to what presses, and goes on in the next round."""
+        members, until = self._members, math.inf
+        for at, record in enumerate(map(self._latest, self._watched()), 1):
+            if at % LOOKED_AT_ONCE == 0:
+                await asyncio.sleep(0)
+            if isinstance(record, JobRecord) and record.ended:
+                until = min(until, members.clock + REPAIR_AFTER_S)
+                if members.generation != generation and members.clock > until:
+                    return
+                if self._unsettled.pop(record.id, True) is None:
+                    self._unsettled[record.id] = None  # To the back.
+            if self._is_due(record):
+                is_running = isinstance(record, JobRecord) and not record.ended
+                turn_s = 0.0 if is_running and self._is_in_a_hurry() else TURN_S
+                await asyncio.wait([scope.spawn(self._take_turn(record))], timeout=turn_s)
+            self._settle_if_whole(self._latest(record))
 
     async def _rescue_datasets(self, scope: Scope) -> None:
         """Once a machine has vanished, a dataset waits for no other repair or duty. After two, nor a fit."""
@@ -205,7 +219,10 @@ class Upkeep:
     def _unsettle_if_due(self) -> None:
         under = self._members.generation, self._members.drain_serial, self._blind_audit
         if under != self._settled_under:
-            self._settled_under, self._unsettled = under, dict.fromkeys(self._catalog.records)
+            self._settled_under, self._unsettled = (
+                under,
+                self._unsettled | dict.fromkeys(self._catalog.records),
+            )
 
     def _settle_if_whole(self, record: Kept) -> None:
         if (
