@@ -75,7 +75,7 @@ Four searchers and four seeds. Each cell has the seconds, the mean fit and the w
 | Four inner steps in place of eight | 5.1, 100.03, 99.98 | 7.1, 99.55, 99.39 | 1.18, 99.94, 99.61 | 3.2, 99.98, 99.88 | 4.7, 99.93, 99.81 | 4.4, 99.97, 99.89 |
 | Slices' rows kept between visits | 4.1, 100.05, 100.02 | 5.5, 100.03, 100.01 | 0.91, 99.97, 99.62 | no change | no change | no change |
 
-The 200 riders lost over 0.3%, so small tensors keep their trials. With half of them, two tests on such tensors also failed (`test_no_512th_of_a_few_riders_gains_a_quarter_more`, and `test_few_slices_with_many_patterns_are_each_at_rest` under `bernoulli-odds`). Their fits ended as `stopped`, so on tiny tensors convergence depends on the start. That was not mended.
+The 200 riders lost over 0.3%, so small tensors keep their trials. With half of them, two tests on such tensors also failed (`test_no_512th_of_a_few_riders_gains_a_quarter_more`, and `test_few_slices_with_many_patterns_are_each_at_rest` under `bernoulli-odds`). Their fits ended as `stopped`, so on tiny tensors convergence depends on the start. It was [the tests' limit of 400 exchanges](squares-on-wide-tensors.md#weak-patterns-that-ended-as-stopped) that stopped them, which a job does not have.
 
 We first drew the line at 50,000 nonzeros, and two more tests failed above it. Beside three giants, with 61,000 nonzeros and two searchers, 2 of 24 seeds ended over 2% short with half the trials, and none with all. A fit of 118,000 nonzeros with weak patterns ended as `stopped` after 400 exchanges, though its fit was 1% higher than that of the one that converges. The line is now at 500,000. We did not measure how often half the trials miss a pattern above it.
 

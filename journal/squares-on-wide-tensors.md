@@ -67,6 +67,15 @@ A sound fix would bound the components, which changes what `gaussian` minimises.
 Those six commands took 77 to 557 exchanges, and fe49e0b7's took 46 to 101. Their fits were 1,133 to 1,139 millionths, against 1,136 to 1,141. We did not find out why they differ; in one process, 24 seeds took 37 to 153.
 Run again in turns at 6a862987, seeds 2, 4 and 6 took 10, 15 and 48 s, against 15, 21 and 20 s. Seed 6 again took 557 exchanges.
 
+**It was the seeds, and no regression.** Six were too few for so long a tail. These are seeds 1 to 12 on four cores, in turns, and all converged:
+
+| | Exchanges | Their median | Seconds | Their median | Fit, in millionths |
+|---|---|---|---|---|---|
+| fe49e0b7 | 34 to 269 | 99 | 14 to 33 | 20.5 | 1,133 to 1,141 |
+| 94699a4e | 34 to 173 | 93 | 9 to 18 | 13 | 1,132 to 1,140 |
+
+A fit of near noise still takes up to eight times as many exchanges from one start as from another.
+
 ## It also ended lower
 
 The first trials' scores differ by a tenth there, and a wide tensor had only one generation. Fits are in millionths, after 12 exchanges, for two seeds.

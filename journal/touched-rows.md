@@ -58,7 +58,7 @@ of one among 512, and each owner 16 times the rows. One run took 75 s: 22 to loa
 
 **At full size it ran once, and failed.** At 459a542b, 496 separate one-core machines of 4 GB loaded 1.68 billion nonzeros into 489 blocks in 50 s, and searched for about 10 s.
 Then [the three holders of the search's winner ran out of memory](bugs/the-search-s-winner-killed-its-holders.md), while no other node passed 1.44 GB, and [the command did not exit](bugs/a-failed-fit-s-command-went-on-adding-sums.md).
-Both costs grow with the number of nodes, so the smaller run could not show them. Their causes are inferred from the machines' records and small measurements. The fixes have not run at that size, and neither has training.
+Both costs grow with the number of nodes, so the smaller run could not show them. Their causes are inferred from the machines' records and small measurements. The first entry has the fixes' rehearsal, with as many owners.
 
 ## What stands in the way
 
