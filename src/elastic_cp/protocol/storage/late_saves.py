@@ -5,7 +5,8 @@ them from memory meanwhile. No dataset names such a file before it is saved.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
@@ -38,8 +39,22 @@ class _OfJob:
 class LateSaves:
     def __init__(self) -> None:
         self.unsaved: dict[str, Array] = {}
+        self._writing: dict[str, Array] = {}
         self._by_job: dict[str, _OfJob] = {}
         self._freed = Signal()
+
+    def held(self, name: str) -> Array | None:
+        return self.unsaved.get(name, self._writing.get(name))
+
+    @contextlib.contextmanager
+    def writing(self, name: str) -> Iterator[None]:
+        """Other machines may save a file before this one's disk has it. The fit still looks only here."""
+        if (data := self.held(name)) is not None:
+            self._writing[name] = data
+        try:
+            yield
+        finally:
+            self._writing.pop(name, None)
 
     def follow(self, job: str, replica_holders: Sequence[ReplicaHolder], copies: int) -> None:
         """At the start of each epoch."""

@@ -86,7 +86,7 @@ class Parts:
         return _taken_from(await self._store.get(Get(request.name, request.checksum)), request.spans)
 
     async def _read_here(self, name: str, spans: Sequence[Span]) -> Array | None:
-        if (unsaved := self._store.late.unsaved.get(name)) is not None:
+        if (unsaved := self._store.late.held(name)) is not None:
             return _taken_from(unsaved, spans)
         with contextlib.suppress(OSError):
             found = await self._host.disk.read_extents(name, [own.extent for own in spans])
@@ -197,7 +197,7 @@ class Parts:
         if not any(size for own in spans for size in own.sizes):
             return [[np.empty(0, np.uint8)] * len(own.sizes) for own in spans]
         whole = self._small.get((file.name, file.checksum))
-        if whole is not None or (whole := self._store.late.unsaved.get(file.name)) is not None:
+        if whole is not None or (whole := self._store.late.held(file.name)) is not None:
             return [own.split(whole[own.offset :]) for own in spans]
         data = await self._read_here(file.name, spans) if self._host.me.address in file.addresses else None
         if data is None:
