@@ -154,6 +154,13 @@ def test_a_program_lets_an_abandoned_call_return_before_python_shuts_down():
     assert (ended.returncode, ended.stdout, ended.stderr) == (143, "cleaned up\nreturned\nshut down", "")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program waits for such a call only briefly")
+def test_nor_is_a_programs_python_shut_down_under_a_call_that_lasts():
+    program = ABANDONING.replace("cli.main = command\n__main__.main()", "command()")
+    ended = subprocess.run([sys.executable, "-uc", program], capture_output=True, text=True)
+    assert (ended.returncode, ended.stdout) == (143, "cleaned up\n")
+
+
 def test_an_outage_at_the_very_first_request_is_waited_out(lakes, monkeypatch):
     monkeypatch.setattr(objects, "has_answered", False)
     with proxy("drop", "", for_s=2):

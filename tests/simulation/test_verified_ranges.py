@@ -162,14 +162,18 @@ def test_a_check_outlives_nodes_that_fail_one_after_another(seed):
     with_a_dataset(story, seed)
 
 
-def test_a_range_holds_a_giant_cards_cells_and_not_its_rows(monkeypatch):
+_SIGNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="signed values are all kept")
+
+
+@pytest.mark.parametrize("loss", ["poisson", pytest.param("gaussian", marks=_SIGNED)])
+def test_a_range_holds_a_giant_cards_cells_and_not_its_rows(monkeypatch, loss):
     random, labels = np.random.default_rng(0), [Labels(np.arange(size)) for size in (60, 8, 3)]
     long, *others = (Rows(own, random.random((len(own), 2))) for own in labels)
     modes, sizes = (
         [Mode(name=name, kind="integer", label_type="int64") for name in "abc"],
         [[len(own)] for own in labels],
     )
-    model = Model(modes, 0, others, [1.0, 2.0], "poisson", EPSILON, False, None, sizes, 100)
+    model = Model(modes, 0, others, [1.0, 2.0], loss, EPSILON, False, None, sizes, 100)
     cards = np.where(random.random(20_000) < 0.99, 7, random.integers(60, size=20_000))
     rows = np.array([cards, random.integers(8, size=len(cards)), random.integers(3, size=len(cards))])
 
