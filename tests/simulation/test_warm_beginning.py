@@ -14,9 +14,9 @@ from tests.simulation.test_rounds import counted
 from tests.simulation.world import World
 
 
-def warm_job(world):
+def warm_job(world, **spec):
     earlier = Earlier((1.0,) * counting.RANK, 1.0)
-    return users.submit(world, warm=True, earlier=earlier)
+    return users.submit(world, warm=True, earlier=earlier, **spec)
 
 
 @pytest.fixture(params=[False, True], ids=["unchanged", "changed"])
@@ -70,3 +70,13 @@ def test_a_loss_costs_only_time(has_changed, moment, victim):
         assert (await finished(world, job, 120)).state == "converged"
 
     play(story, World(0))
+
+
+def test_the_first_nodes_pass_the_earlier_rows_on(has_changed):
+    async def story(world):
+        passed = world.when(lambda seen: request("FetchFirstRows")(seen) and seen.detail.request.is_of_a_peer)
+        job = await warm_job(world, grid=(8, 1, 1))
+        await passed
+        assert (await finished(world, job)).epoch == 1
+
+    play(story, World(0, 8))

@@ -154,8 +154,7 @@ class Attempt:
                     await load_steps.load(view, self.inputs, partial(self._while_building, warm), warm.begin)
                 layout = writer.record.layout
                 assert layout is not None
-                if writer.uncommitted:
-                    warm.then(writer.uncommitted.loaded.set)
+                warm.note_loaded()
                 self._fit = Fit(view, layout.at_rank(writer.record.rank), earned, warm)
                 await self._fit.run(on_running)
 

@@ -5,10 +5,12 @@ that ends meanwhile leaves nothing of them. See journal/a-head-start-for-the-win
 """
 
 import asyncio
-from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from elastic_cp.protocol.core.records import Found, Layout
 from elastic_cp.protocol.core.tasks import Scope
+from elastic_cp.protocol.epochs.handouts import FAN_OUT
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.load import room
 from elastic_cp.protocol.search import generation_steps, teams
@@ -30,14 +32,17 @@ class WarmBeginning:
         self.is_training = asyncio.Event()
 
     def fetch_rows(self) -> None:
-        """While the blocks are built. So many nodes take a while to get one file from its few holders."""
+        """While the blocks are built. The first nodes pass the file on, since it has few holders."""
         view, warm, sharding = self._view, self._view.writer.record.warm_start, self._view.sharding
         if warm and sharding and len(view.blocks) > 1 and warm.rows.files[0].size <= MOST_FETCHED_BYTES:
             (searchers,) = teams.choose(view, (), [view.writer.record.rank])
-            nodes = [own.node for own in searchers]
-            nodes += (node for shard, node in enumerate(view.owners) if not sharding.is_private(shard))
-            request = FetchFirstRows(view.epoch, view.inventory.locate(warm.rows, 0))
-            self._scope.spawn(view.each(nodes, lambda _: request))
+            owners = (node for shard, node in enumerate(view.owners) if not sharding.is_private(shard))
+            nodes = list(dict.fromkeys([*owners, *(own.node for own in searchers)]))
+            sources = {node: nodes[at // FAN_OUT].address for at, node in enumerate(nodes[FAN_OUT:])}
+            file = view.inventory.locate(warm.rows, 0)
+            self._scope.spawn(
+                view.each(nodes, lambda node: FetchFirstRows(view.epoch, file, sources.get(node)))
+            )
 
     def begin(self, layout: Layout) -> None:
         """Only where the check is likely to find nothing to search for."""
@@ -54,19 +59,19 @@ class WarmBeginning:
     async def served(self) -> Start | None:
         return await self._served if self._served else None
 
-    def then(self, work: Callable[[], None]) -> None:
-        """Puts the leader's other work off until the nodes have theirs."""
+    def note_loaded(self) -> None:
+        """The layout is in the ledger. A refresh may then commit its add."""
+        self._scope.spawn(self._write_beside_training())
 
-        async def in_turn(checked: asyncio.Task[Found]) -> None:
-            if (await checked).standings.done:
-                await self.is_training.wait()
-                await asyncio.sleep(SENDING_S * len(self._view.blocks))
-            work()
-
-        if self.checked:
-            self._scope.spawn(in_turn(self.checked))
-        else:
-            work()
+    async def _write_beside_training(self) -> None:
+        """The workers' orders go first, since the leader has one core."""
+        writer = self._view.writer
+        if self.checked and (found := await self.checked).standings.done:
+            await writer.defer(lambda record: replace(record, searches={record.rank: found}))
+            await self.is_training.wait()
+            await asyncio.sleep(SENDING_S * len(self._view.blocks))
+        if writer.uncommitted:
+            writer.uncommitted.loaded.set()
 
     def close(self) -> None:
         self._scope.close()

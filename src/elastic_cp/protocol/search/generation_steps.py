@@ -78,6 +78,8 @@ async def search(
     Only a searcher that has yet to gather its samples waits for `blocks_back`. A warm start may have been
     `checked` already.
     """
+    if checked and (await checked).standings.done:  # Its caller notes that, and no node has a trial to end.
+        return
     record = view.writer.record
     ranks = record.ranks if view.spec.time_limit_s is None else (record.rank,)
     due = [rank for rank in ranks if rank >= record.rank and not _found(view, rank).standings.done]
@@ -115,8 +117,6 @@ async def _search(
     if layout.problem.warm and not found.standings.generations:
         checking = checked or _continue(view, layout, searchers, blocks_back)
         found = replace(await checking, absent=found.absent)
-        if checked and found.standings.done:  # No node has a trial, and the check is cheap to repeat.
-            return await view.writer.defer(commit)
     if not found.standings.done and (absent := stand_ins.to_do_without(view, nodes, rank, found)):
         found = replace(found, absent=absent)
         await view.writer.write(lambda record: replace(record, searches=record.searches | {rank: found}))

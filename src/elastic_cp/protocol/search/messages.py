@@ -11,6 +11,7 @@ from elastic_cp.protocol.core.ports import Epoch, Request
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.storage.messages import Located
 from elastic_cp.tensor.days.calendar import Rescaling
+from elastic_cp.tensor.factor_files import EarlierRows
 from elastic_cp.tensor.source import Schema
 
 
@@ -81,11 +82,15 @@ class SaveTrial(Request[Stored], frozen=True):
     file: str
 
 
-class FetchFirstRows(Request[None], frozen=True):
+class FetchFirstRows(Request[dict[str, EarlierRows] | None], frozen=True):
     """Before they are needed."""
 
     epoch: Epoch
     file: Located
+    source: str | None
+    """A node to ask in the place of its holders."""
+    is_of_a_peer: bool = False
+    """Only then is it answered with the rows."""
 
 
 class EndSearch(Request[None], frozen=True):
