@@ -7,12 +7,14 @@ import pytest
 
 from elastic_cp.protocol.changes import next_version, write_steps
 from elastic_cp.protocol.changes.rewriter import Rewriting
-from elastic_cp.protocol.epochs import allocation
+from elastic_cp.protocol.epochs import allocation, handouts
 from elastic_cp.protocol.listing import union
 from elastic_cp.protocol.load import shuffler
 from elastic_cp.protocol.load.reader import Reader
+from elastic_cp.protocol.windows import extent
 from elastic_cp.tensor.audit.findings import FailedCheck
 from elastic_cp.tensor.input import stamps
+from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, holders, reply, request, written
 from tests.simulation.test_datasets import play
 from tests.simulation.test_refresh import refresh
@@ -210,6 +212,30 @@ def test_a_move_off_a_slow_machine_never_makes_a_change_longer(plant, kind, slow
         staying_s = from_s + (WRITE_S - from_s) * slowness
         assert world.now - began < min(staying_s, 3.5 * WRITE_S) + 1
         work.assert_only_the_share_of(slow)
+
+    work.play(story)
+
+
+def test_an_erasure_spreads_a_lost_range_over_nodes_without_one_and_searches_no_other_again(plant):
+    work, searched = Work(plant), Counter()
+    work.world.limits += [(handouts, "ENCLOSED_BYTES", 0), (extent, "most_ranges", lambda *_: 3)]
+
+    @plant(Rewriting, "_find_erased")
+    def counted(find, own, asked):
+        searched[asked.block] += 1
+        return find(own, asked)
+
+    async def story(world, taps):
+        await finished(world, await change("add", taps))
+        work.begun.clear()
+        job = await change("erasure", taps)
+        await users.until(world, lambda: len(work.begun) == 3)
+        writers = {place: block for block, _, place in work.begun}
+        (lost := next(place for place in writers if place is not world.leader)).lose_power()
+        await finished(world, job)
+        takers = [place for _, part, place in work.begun if part]
+        assert len(set(takers)) == len(takers) > 1 and set(takers) - set(writers)
+        assert [block for block, count in searched.items() if count > 1] == [writers[lost]]
 
     work.play(story)
 

@@ -181,7 +181,7 @@ class Roles:
                 ("block",),
             ),
             OpenAhead: (ahead.open_ahead, ("block",)),
-            changes.FindErased: (rewriting.find_erased, ("block",)),
+            changes.FindErased: (rewriting.find_erased, ("block", "part")),
             changes.Rewrite: (ahead.rewrite, ("block", "part")),
             changes.SaveCancelled: (rewriting.save_cancelled, ("path",)),
             late_options.FindMarkers: (

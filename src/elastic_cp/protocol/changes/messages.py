@@ -28,6 +28,7 @@ class FindErased(Request[FoundErased], frozen=True):
     block: int
     plan: Handout
     files: tuple[LocatedTiles, ...]
+    part: int = 0
 
 
 class Rewritten(msgspec.Struct, frozen=True):

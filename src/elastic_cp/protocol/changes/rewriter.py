@@ -50,6 +50,12 @@ class Rewriting:
         return min(MOST_HELD_BYTES, int(HELD_SHARE * self._session.host.me.memory_bytes))
 
     async def find_erased(self, request: m.FindErased) -> m.FoundErased:
+        key = request.block, request.plan.checksum, *(own.file.name for own in request.files)
+        if key not in (found := self._drafts.found_erased):
+            found[key] = await self._find_erased(request)
+        return found[key]
+
+    async def _find_erased(self, request: m.FindErased) -> m.FoundErased:
         plan = await received(self._session, request.plan, Plan)
         erased, columns, listed = (
             await self._erased(plan),

@@ -6,7 +6,7 @@ import itertools
 import statistics
 from collections import Counter
 from collections.abc import Sequence
-from typing import Never, TypeAlias
+from typing import NamedTuple, Never, TypeAlias
 
 from msgspec.structs import replace
 
@@ -27,30 +27,44 @@ from elastic_cp.tensor.stored.columns import week_of
 Call: TypeAlias = tuple[Member, m.Rewrite]
 
 
-def spread(view: View, requests: Sequence[m.Rewrite]) -> list[Call]:
+class Share(NamedTuple):
+    node: Member
+    block: int
+    part: int
+    """From 1, if it has only one of the range's weeks."""
+    files: tuple[LocatedTiles, ...]
+
+
+def spread(view: View, by_range: Sequence[tuple[LocatedTiles, ...]]) -> list[Share]:
     """For a change without new rows. The weeks of a range whose home is away go to many nodes."""
     begun = {block for blocks in shuffle_steps.drafted(view).values() for block in blocks}
-    calls, parts, load = [], [], Counter[Member]()
-    for node, home, request in zip(view.blocks, ranges.homes_of(view, len(requests)), requests, strict=True):
-        if node == home or request.block in begun or len(weeks := _by_week(request)) < 2:
-            calls.append((node, request))
-            load[node] += request.block not in begun
+    shares, parts, load = [], list[tuple[Share, float]](), Counter[Member]()
+    for block, (node, home) in enumerate(zip(view.blocks, ranges.homes_of(view, len(by_range)), strict=True)):
+        if node == home or block in begun or len(weeks := _by_week(by_range[block])) < 2:
+            shares.append(Share(node, block, 0, by_range[block]))
+            load[node] += block not in begun
         else:
-            rest = replace(request, tombstoned=(), replaced_lost=())
-            for at, own in enumerate(weeks):
-                parts.append((replace(rest if at else request, replaced=own, part=at + 1), 1 / len(weeks)))
+            parts += ((Share(node, block, at, own), 1 / len(weeks)) for at, own in enumerate(weeks, 1))
     takers = sorted(
         (float(load[node]), at, node) for at, node in enumerate(placement.spread(view.unburdened))
     )
-    for request, share in parts:
+    for share, weight in parts:
         has, at, node = takers[0]
-        heapq.heapreplace(takers, (has + share, at, node))
-        calls.append((node, request))
-    return calls
+        heapq.heapreplace(takers, (has + weight, at, node))
+        shares.append(share._replace(node=node))
+    return shares
 
 
-def _by_week(request: m.Rewrite) -> list[tuple[LocatedTiles, ...]]:
-    files = sorted(request.replaced, key=lambda own: own.tiles.first_day)
+def in_parts(view: View, requests: Sequence[m.Rewrite]) -> list[Call]:
+    def of(share: Share) -> m.Rewrite:
+        request = replace(requests[share.block], replaced=share.files, part=share.part)
+        return replace(request, tombstoned=(), replaced_lost=()) if share.part > 1 else request
+
+    return [(own.node, of(own)) for own in spread(view, [request.replaced for request in requests])]
+
+
+def _by_week(files: Sequence[LocatedTiles]) -> list[tuple[LocatedTiles, ...]]:
+    files = sorted(files, key=lambda own: own.tiles.first_day)
     return [tuple(own) for _, own in itertools.groupby(files, lambda own: week_of(own.tiles.first_day))]
 
 
@@ -69,7 +83,11 @@ async def follow(view: View, calls: Sequence[Call], *, can_spread: bool) -> Neve
         if not slow:
             continue
         usual_s = statistics.median([own.seconds / own.share for own in paces if own.share] or [0.0])
-        parts = max(len(_by_week(request)) for node, request in calls if node in slow) if can_spread else 1
+        parts = (
+            max(len(_by_week(request.replaced)) for node, request in calls if node in slow)
+            if can_spread
+            else 1
+        )
         moving_s = fixed_cost_s(view) + usual_s * (1 - done + 1 / max(1, parts))
         found = await every(
             ask(view.cluster.peers, node.address, asking, progress.ASK_EVERY_S) for node in slow

@@ -27,9 +27,10 @@ async def find_erased(view: View, dataset: DatasetRecord, plan: Plan, change: Ch
     if not change.erases:
         return set(), 0
     files = await ranges.located_by_range(view, dataset.tile_files, len(view.blocks))
-    shares, handout = enumerate(zip(view.blocks, files, strict=True)), await hand_out(view, view.blocks, plan)
+    shares = write_pace.spread(view, files)
+    handout = await hand_out(view, (own.node for own in shares), plan)
     found = await view.calls(
-        [(node, m.FindErased(view.epoch, block, handout, own)) for block, (node, own) in shares]
+        [(node, m.FindErased(view.epoch, block, handout, own, part)) for node, block, part, own in shares]
     )
     absent = await view.cluster.host.threads.compute(
         lambda: erase_steps.count_absent(dataset, change, [own.met for own in found])
@@ -69,7 +70,7 @@ async def write(
         await ranges.located_by_range(view, [*lost.kept, *lost.replaced] if plan.form.pieces else (), count),
         await ranges.located_by_range(view, lost.replaced, count),
     )
-    handout = await hand_out(view, view.blocks, plan)
+    handout = await hand_out(view, view.blocks if plan.form.pieces else view.workers, plan)
     requests = [
         m.Rewrite(epoch, block, handout, folder, *own, view.reading, dataset.open_folders, defers=defers)
         for block, own in enumerate(zip(*sources, strict=True))
@@ -77,7 +78,7 @@ async def write(
     calls = (
         list(zip(view.blocks, requests, strict=True))
         if plan.form.pieces
-        else write_pace.spread(view, requests)
+        else write_pace.in_parts(view, requests)
     )
     if has_rows:
         await has_rows.wait()

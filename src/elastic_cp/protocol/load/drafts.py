@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.paging.pool import Pool
-from elastic_cp.protocol.changes.messages import Pace, Rewritten
+from elastic_cp.protocol.changes.messages import FoundErased, Pace, Rewritten
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.tasks import abandon
 from elastic_cp.protocol.epochs.messages import Drafted
@@ -64,6 +64,8 @@ class Drafts:
         self.by_block: dict[int, Draft] = {}
         self.writes: dict[tuple[int, int], Write] = {}
         """By range and part."""
+        self.found_erased: dict[tuple[int | str, ...], FoundErased] = {}
+        """By range, plan and files."""
         self.kept: list[Split] = []
         self.kept_bytes = 0
         self.of_add: Drafts | None = None
