@@ -14,6 +14,7 @@ from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.windows import extent
 from elastic_cp.tensor.audit.findings import FailedCheck
 from elastic_cp.tensor.input import stamps
+from elastic_cp.tensor.stored.rows import bounds
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, holders, reply, request, written
 from tests.simulation.test_datasets import play
@@ -190,6 +191,8 @@ def test_a_change_without_a_machine_displaces_only_the_copies_that_belong_there(
             for own, file in zip(by_range(), taps.record.tile_files, strict=True)
             if file.file.name not in before
         ]
+        ends = {end for at in range(MACHINES) for end in bounds(at, MACHINES)}
+        assert not any(own.low < end < own.high for own in taps.record.tile_files for end in ends)
         unaffected = [(at, places) for at, places in new if absent not in homes[at]]
         assert len(unaffected) >= MACHINES // 2 and all(places == homes[at] for at, places in unaffected)
 

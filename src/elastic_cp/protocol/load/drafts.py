@@ -64,7 +64,7 @@ class Drafts:
         self.by_block: dict[int, Draft] = {}
         self.writes: dict[tuple[int, int], Write] = {}
         """By range and part."""
-        self.found_erased: dict[tuple[int | str, ...], FoundErased] = {}
+        self.found_erased: dict[tuple[object, ...], FoundErased] = {}
         """By range, plan and files."""
         self.kept: list[Split] = []
         self.kept_bytes = 0
