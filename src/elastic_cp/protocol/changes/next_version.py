@@ -97,7 +97,9 @@ async def _write_files(intent: Intent, defers: bool) -> _Written:
         digests = await gather()
         view.writer.enter("build")
         has_rows.set()
-        await row_checks.require_one_state(view, inputs, grid)
+        await row_checks.require_one_state(
+            view, inputs, grid, {path: own[0] for path, own in digests.items()}
+        )
         written = await writing
     added = await view.going_through(written.added, lambda: new_rows.with_digests(written.added, digests))
     return written._replace(added=added)

@@ -51,7 +51,8 @@ class Rewriting:
 
     async def find_erased(self, request: m.FindErased) -> m.FoundErased:
         key = request.block, request.plan.checksum, *(own.file.name for own in request.files)
-        if key not in (found := self._drafts.found_erased):
+        found: dict[tuple[object, ...], m.FoundErased] = self._drafts.found_erased
+        if key not in found:
             found[key] = await self._find_erased(request)
         return found[key]
 
@@ -105,8 +106,9 @@ class Rewriting:
     async def rewrite(self, request: m.Rewrite) -> m.Rewritten:
         plan = await received(self._session, request.plan, Plan)
         own = self._begun(request, plan)
+        task: asyncio.Task[tuple[m.Rewritten, dict[str, Array]]] = own.task
         try:
-            reply, cancelled = await self._session.scope.outcome(own.task)
+            reply, cancelled = await self._session.scope.outcome(task)
             if is_earlier := own.epoch != request.epoch:
                 await self._session.store.late.await_saves(AwaitSaves(own.epoch))
         except Refused:
@@ -141,7 +143,8 @@ class Rewriting:
         return drafts.writes[key]
 
     async def get_pace(self, _: m.GetWritePace) -> m.Pace:
-        return min((own.pace for own in self._drafts.writes.values()), key=astuple, default=m.Pace())
+        paces: list[m.Pace] = [own.pace for own in self._drafts.writes.values()]
+        return min(paces, key=astuple, default=m.Pace())
 
     async def _write(
         self, request: m.Rewrite, plan: Plan, draft: Draft | None, pace: m.Pace

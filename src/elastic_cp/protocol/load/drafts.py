@@ -8,14 +8,12 @@ import asyncio
 import copy
 import functools
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from elastic_cp.model.block import Array
 from elastic_cp.model.losses import loss_named
 from elastic_cp.model.paging.pool import Pool
-from elastic_cp.protocol.changes.messages import FoundErased, Pace, Rewritten
 from elastic_cp.protocol.core.ports import Epoch
 from elastic_cp.protocol.core.tasks import abandon
 from elastic_cp.protocol.epochs.messages import Drafted
@@ -51,8 +49,9 @@ class Write(NamedTuple):
     plan: int
     order: list[list[str]]
     """The plan's checksum, and the names of the files that it meets. Nothing else decides its outcome."""
-    task: asyncio.Task[tuple[Rewritten, dict[str, Array]]]
-    pace: Pace
+    task: asyncio.Task[Any]
+    pace: Any
+    """These two are as `changes/rewriter.py` makes them."""
 
     @property
     def has_failed(self) -> bool:
@@ -64,7 +63,7 @@ class Drafts:
         self.by_block: dict[int, Draft] = {}
         self.writes: dict[tuple[int, int], Write] = {}
         """By range and part."""
-        self.found_erased: dict[tuple[object, ...], FoundErased] = {}
+        self.found_erased: dict[tuple[object, ...], Any] = {}
         """By range, plan and files."""
         self.kept: list[Split] = []
         self.kept_bytes = 0

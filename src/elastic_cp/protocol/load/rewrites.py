@@ -8,11 +8,10 @@ An add's rows from copies have the digests of their files, which any copy must g
 Rows that cannot be judged are read again, but at most twice.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from elastic_cp.protocol.changes.add import file_checks
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.protocol.epochs.view import View
@@ -23,16 +22,16 @@ from elastic_cp.tensor.input.stamps import Stamp
 from elastic_cp.tensor.scatter.receipts import Receipts, stamp_hashes
 
 
-async def since(view: View, inputs: Inputs, earlier: Sequence[Receipts], *, doubts: bool) -> bool:
+async def since(
+    view: View, inputs: Inputs, earlier: Sequence[Receipts], digests: Mapping[str, str], *, doubts: bool
+) -> bool:
     if not (earlier := [each for each in earlier if any(each.stamps)]):
         return False
     nodes = {node.machine: node for node in view.members}
     usable = nodes.keys() - view.hung.keys() - view.blind.faults.keys()
 
-    copied = [own for own in inputs.sources if view.spec.change and is_known_by_digest(own)]
-    by_digest = {
-        path: stamp_of_digest(own) for path, own in (await file_checks.digests(view, copied)).items()
-    }
+    copied = (own.file.path for own in inputs.sources if digests and is_known_by_digest(own))
+    by_digest = {path: stamp_of_digest(digests[path]) for path in copied}
     held = {
         holders: [file.path for file in files if file.path not in by_digest]
         for holders, files in inputs.by_holders().items()

@@ -1,6 +1,6 @@
 """Whether the rows that a shuffle has brought are the input's, each once."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -28,18 +28,19 @@ def _earlier_receipts(view: View, grid: Grid) -> list[Receipts]:
     return [each for own in drafts for nodes in own.values() for each in nodes.values()]
 
 
-async def require_one_state(view: View, inputs: Inputs, grid: Grid) -> None:
+async def require_one_state(view: View, inputs: Inputs, grid: Grid, digests: Mapping[str, str] = {}) -> None:
     """Begins the load again if a file may have been written to between its pieces, with its time put back.
 
     A new owner, mode or hard link looks the same, so that fails no job. On some mounts it always does,
     so the last reading is judged by its rows. Those of an interrupted one may have lost their digests.
+    An add has the `digests` of its whole files, by path.
     """
     if inputs.sources[0].tiles:  # A dataset's files never change.
         return
     request, earlier = m.FindRewritten(view.epoch), _earlier_receipts(view, grid)
     paths = sorted(filter(None, (await view.each(view.members, lambda _: request)).values()))
     is_last = view.writer.record.rewrites >= shuffle_steps.MOST_REREADS
-    if paths or await rewrites.since(view, inputs, earlier, doubts=not is_last):
+    if paths or await rewrites.since(view, inputs, earlier, digests, doubts=not is_last):
         if paths and is_last:
             raise InputError(f"{paths[0]}: the file keeps changing while it is read; fit a copy of it")
         name = paths[0] if paths else "a file"
