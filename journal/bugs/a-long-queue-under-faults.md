@@ -1,6 +1,6 @@
 # A long or full queue fails under one fault
 
-Status: fixed.
+Status: open in part. Restarted jobs can pass the bound, and the rest is fixed.
 Cases: limits-2, limits-3, limits-4
 
 **Found by** a model-run test of 94699a4e, on real processes.

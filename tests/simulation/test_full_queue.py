@@ -154,3 +154,15 @@ def test_a_queue_that_has_emptied_is_not_full_to_a_client_without_a_leader():
         await users.submit(world)
 
     with_a_full_queue(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a-long-queue-under-faults")
+def test_the_bound_holds_for_a_restart():
+    async def story(world):
+        await world.control.cancel(job := min(world.records))
+        await users.submit(world)
+        with contextlib.suppress(Busy):
+            await world.control.restart(job)
+        assert sum(not record.ended for record in world.records.values()) <= BOUND
+
+    with_a_full_queue(story)
