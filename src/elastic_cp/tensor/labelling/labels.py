@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from elastic_cp.errors import IS_ONLY_THE_CLIENT
 from elastic_cp.libraries import address, plain
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow, as_numpy
@@ -228,6 +229,8 @@ class MergedLabels(ctypes.Structure):
 
 def merged_labels(lists: Sequence[Labels]) -> tuple[Labels, Array]:
     """`in_hash_order` of all together, which is quicker where their hashes are spread over one range."""
+    if IS_ONLY_THE_CLIENT:
+        return Labels.concatenate(lists).in_hash_order()
     arrays = [own.plain_arrays() for own in lists]
     described = np.array([(len(own), *map(address, its)) for own, its in zip(lists, arrays, strict=True)])
     rows = np.empty(sum(map(len, lists)), np.uint32)
