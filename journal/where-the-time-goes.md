@@ -247,3 +247,7 @@ After those remedies, in turns again, with 10 s of rest after each week was copi
 | | 12.4 | 2.0 | 1.1 | 2.3 | 0.4 | 0.5 | 3.9 | 0.8 | 0.4 |
 
 The ratio of the medians is 0.67, from 0.77. Two of the six still lose time in one phase.
+
+## The fifth question
+
+Stages now overlap, a shuffle and an exchange go through each machine's own nodes, labels reach the client during training, and a failure keeps the survivors' work. One machine has no tunnels and no slow hosts, so it cannot show what those gain. What does the refresh take now, in turns with `94699a4e` on the same machines, and what is left? What does a lost machine cost in each phase? And does a tensor of Amazon's shape, which has been rehearsed with as many owners, fit in 4 GB a node?
