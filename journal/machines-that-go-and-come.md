@@ -118,7 +118,7 @@ Machines that hold more fall behind at this rate of kills, and their dataset can
 
 The price is that one loss now scatters its files. Until they are moved home, their two old holders and any third machine share a file, so more sets of three that fail at once would lose one.
 
-Jobs still wait only for last copies. Waiting for every third copy was not built: a lost zone leaves every file with two, and would hold each job up for as much as 15 s.
+Jobs still wait only for last copies, [now without a limit](bugs/jobs-compete-with-the-repair-of-last-copies.md). Waiting for every third copy was not built: a lost zone leaves every file with two, and would hold each job up for as much as 15 s.
 
 ## Notice
 
