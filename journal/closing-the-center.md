@@ -26,7 +26,7 @@ Only the last was built. The others were rejected by reasoning.
 - **Every step rescales every shard** of a shared mode, whichever blocks it names.
 - `Memory.mass` is set only while the shared rows are as one step built them. That alone decides whether a closing step is due. What 94699a4e saved lacks it, and so is closed by a pass.
 
-`LostBlocks` stays. It only says when the evidence of convergence counts, and the result no longer depends on it.
+`LostBlocks` stays. It only says that no evidence of convergence counts beside a guess, and the result no longer depends on it.
 
 The closing step waits for every block, so the promise that each has exchanged afresh has no exception any more. A block that is lost after that step makes only its last refit: the shared rows are final, and hold its own counts.
 

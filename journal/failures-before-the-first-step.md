@@ -4,7 +4,7 @@
 
 [Late blocks](late-blocks.md) made a failure in training cheap. One in the load or the search still cost everybody: on 70 machines, two kills in the search took 11.5 s. And with one machine of eight replaced every 4 s from the submission on, a fit had no end.
 
-**That fit still has no end.** Its blocks are now stored sooner, and what then holds it is [below](#what-stands-in-the-way).
+That fit still had no end after this work, for the reasons [below](#what-stands-in-the-way). It [has one now](bugs/a-fit-has-no-end-under-frequent-kills.md#the-fourth-attempt).
 
 ## Among many machines
 

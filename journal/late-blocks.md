@@ -67,6 +67,8 @@ With one machine at a fifth and at a twentieth from the start of training on, th
 
 ## What is left
 
+Most of this [has been mended since](bugs/a-fit-has-no-end-under-frequent-kills.md#the-fourth-attempt), and a small cluster now shares a lost block out at once.
+
 - A load needs one gap of about 3.3 s for the lost blocks' rows, the labels and the build, and the blocks then need another to be stored.
 - A failure in the load cuts four blocks a node. Those of a node are lost together, so all must return before the fit may converge, and on overbooked cores they returned more slowly than they were lost. In two runs the job read its files again after `loaded`, so some block had probably lost all three copies.
 - A late block's first period goes before its node's others, and no survivor's block is moved after a failure if nodes have several. Neither gain could be told from the noise.

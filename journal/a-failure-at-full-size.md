@@ -1,0 +1,53 @@
+# What a failure costs a fit at full size
+
+## The problem
+
+On 512 nodes of 64 machines, at c34cfd08, one machine that was lost in a refresh's training put its last save off by about 6 s. Eight failures took a cold fit from 17 to 20 s to 43.2. The targets are 4 and 10 s. Each is one run.
+
+## One machine, lost just before the last refit
+
+| Seconds of the job | What the trace shows | Now |
+|---|---|---|
+| 14.7 to 15.9 | The verdict, and a new epoch | The same |
+| To 16.5 | The leader finds the tiles, and places the blocks twice | Once |
+| To 17.9 | 24 blocks that had only missed a step wait for the lost blocks' counts, which they would never use | Counts are handed over only if training goes on |
+| 17.2 to 21.5 | **The 476 finished blocks copy their rows to other machines:** 8 GB, and 2.2 s of the leader's processor | Only among up to 32 nodes |
+| To 18.2 | The eight lost blocks are opened | The same |
+| 18.3 to 20.1 | The 32 late refits are sealed in 23 steps, each at all 24 owners | One step for all that are back |
+| To 22.6 | The save takes 2.5 s beside those copies, where a clean one takes 0.7 | |
+
+The copies were meant to spare a refit at the next failure, which takes 0.3 s. They pay among eight machines that keep failing, and nobody had run them at this size.
+
+**The limit** is the verdict, an epoch, the opening, two refits and the save: by this trace about 3.3 s more than a clean fit.
+
+Two more faults showed on 48 nodes of one computer, when a second machine went during a recovery. A dataset's blocks that were open already got an epoch of their own, so that they could be stored, which they never are. And a block that had its rows from an earlier epoch was refused, since its node had no plan of the load. No release had that one.
+
+A failure before the first step, or a slow machine, also had all nodes wait for an assignment, to spare a few a second block. Such blocks now stay whole while their nodes have a 16th of the slices at most.
+
+## Eight failures
+
+| Seconds | For | Now |
+|---|---|---|
+| 2.1 | An owner's loss in the search | The same |
+| 1.1 | The takeover | The same |
+| 7.8 | The new leader waited its whole patience for a paused node | 3 s |
+| 9.1 | Nothing in the trace. The paused node and a lost machine share a triple, so we take it for the wait for the repair of last copies. That lasted until all third copies of five machines were made. | Among many machines, only until the second copies are |
+| 3.0 | Opening 42 blocks, and an assignment | The same |
+
+So about 9 s are left, and the wait for second copies, if the failures leave any file with one. That wait stays, since a dataset is worth more than a fit's seconds.
+
+## A slow machine
+
+A job had left a slow machine as soon as it was named, or among 500 nodes after 2.3 s, however near its end it was. Now the controller's residual foretells the passes that are left, and the job moves only if the machine would hold those up for longer than a move takes. A forecast can be wrong, so it also moves once the machine has cost three moves.
+
+Eight machines of 0.45 of a core fitted 101 million nonzeros. Times are from the start of training, which takes 3.5 to 4.6 s without a fault.
+
+| One machine, from training on | With moves | With none |
+|---|---|---|
+| At a third | 6.8, 7.9, 8.0, 11.0 | 6.7, 11.3, 11.7, 12.0 |
+| At a fifth | 7.9 | 25.8 |
+| At a twentieth | 13.5 | Not run |
+
+No move can be shown never to lengthen a job: the machine may recover just after it, and no program knows that. The worst that a move then costs is its own 1.5 to 2.5 s. The rule for a fit near its end ran only in the simulator.
+
+**Tests.** `tests/simulation/test_frequent_kills.py`.
