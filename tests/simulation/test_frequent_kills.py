@@ -15,6 +15,7 @@ from tests.simulation.scenarios import finished, followers, holders, play, reque
 from tests.simulation.test_loading import requests
 from tests.simulation.test_own_share import as_if_many
 from tests.simulation.test_range_assignment import play_reassigning
+from tests.simulation.test_stragglers import play_measured
 from tests.simulation.world import World
 
 
@@ -153,3 +154,16 @@ def test_a_datasets_lost_blocks_are_all_opened_in_one_epoch():
         assert await lose_another_before_a_block_is_rebuilt(world, await taps.fit()) == 1
 
     test_datasets.play(story, as_if_many(World(0, 8), nodes_a_spare=64))
+
+
+def test_a_machine_that_is_too_slow_to_end_its_trial_is_named_during_the_load():
+    async def story(world):
+        slow = followers(world)[0]
+        world.wires.delays.append(lambda flight: flight.callee is slow and flight.kind == "GetSpeed" and 60.0)
+        world.mounts.delay_s.update({place.machine: 8.0 for place in world.places})
+        job = await users.submit(world, exchanges=2)
+        await users.until(world, lambda: slow.machine in world.roster.slow, 7)
+        world.mounts.delay_s.clear()
+        await finished(world, job)
+
+    play_measured(story, machines=6)

@@ -173,6 +173,9 @@ async def _try(view: View, machines: list[str], patience: float) -> dict[str, fl
             await asyncio.wait([doubted], timeout=max(0.0, await awake + 2 * usual_s - now()))
         if not doubted.done():
             shares = dict.fromkeys(machines, speeds.UNANSWERED)
+        elif now() - began >= members.patience_s:  # A node that is only paused has been given up by now.
+            silent = (node for node in nodes if node not in found and members.is_alive(node))
+            shares = {node.machine: speeds.UNANSWERED for node in silent if node.machine in machines}
     finally:
         abandon(doubted)
         abandon(awake)
