@@ -28,6 +28,21 @@ Decoding and splitting a node's rows take only 0.1 s on a quiet core. In the shu
 | **Corrections are settled in half the time.** Their tags are hashed natively, the counts by pair of files are added up once, and sorted searches replace `np.isin`. | 155 ms | 124 ms | One range's whole write of 1.4 million rows, in one process. The files have the same bytes. With hundreds of input files the counts gain more. |
 | The disks are listed while the claim is written, the client reads the dataset's record twice and not five times, and a leader that is a spare reads no input if its machine's other nodes can. | | | Not timed apart. A record takes 15 to 25 ms to decode. |
 
+## On one machine
+
+None of this shows on 32 cores, which are busy throughout. `benchmarks/refresh.py --key --riders 4000000` ran on a quiet EPYC, in turns. Two datasets of 6 million riders did not fit its disk. The second commit also has the changes to the window and the steps.
+
+| Seconds of every run | The refresh | Read and shuffle | A node's processor time for the write |
+|---|---|---|---|
+| `94699a4e` | 9.8, 8.3, 7.2, 7.3 | 1.12, 0.97, 0.83, 0.90 | 0.67, 0.64, 0.54, 0.57 |
+| `4e59608f` | 9.5, 7.5, 7.2, 7.0 | 1.21, 0.98, 0.86, 0.89 | 0.64, 0.61, 0.52, 0.52 |
+
+The ratio of the medians is 0.94, which is within the noise, and the target was 0.75. The add's processor time is spread over loops that earlier work has tuned: of a small refresh's samples, taking rows in had 23%, decompressing 11%, splitting 12% and making tiles 6%. Only the corrections stood out, with 18%.
+
+## How it was tested
+
+About 420 seeds of the simulator changed and fitted datasets under faults, 260 of them with refreshes, and broke no promise. Totals equalled the generator's on 48 real nodes of one host, whose answers are added up along the tree. They did too on five stand-in machines of eight nodes with TLS, also when a node was killed in the shuffle. The small files' late saves showed [an older race](bugs/a-new-file-was-missing-on-its-own-node.md).
+
 ## Options not taken
 
 | Option | Numbers | Why not |
@@ -37,6 +52,7 @@ Decoding and splitting a node's rows take only 0.1 s on a quiet core. In the shu
 | No relays at all | Saves about 0.13 s a node for the bytes, and costs about 0.15 for 435,000 messages, by calculation | It would also need 1,000 connections a node. |
 | Copying the new tiles only after the window is open | The copies cost each node about 0.45 s, and twice that on a slow machine, in the middle of its write and its opening. | They would then lie beside the training, and could hold up the commit. A failure would find more unsaved. We could not measure that trade. |
 | Huge pages for the heap (`glibc.malloc.hugetlb=1`) | 4.3 to 5.4 s for a small refresh, against 4.9 to 5.5 | Within the noise, as in two earlier trials |
+| Touching fresh memory while the leader still lists | At most 0.3 s a node, by calculation | It would serve only virtual machines that give their memory back, and a node does not yet know the job's size then. |
 | Batches of half the size | 82 MB of fresh memory for a reader, and not 114, for about a fifth more time in the loops | They cancel out. |
 
 ## Wrong guesses
