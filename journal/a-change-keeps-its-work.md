@@ -51,9 +51,22 @@ Nine machines of one node were network namespaces with 0.35 of a core each, on a
 
 | Seconds | `94699a4e` | Now |
 |---|---|---|
+| A refresh of two weeks | 9.8 | 10.1 and 14.9 |
+| A worker is lost in the shuffle | 21.8 | 13.8 |
+| Late in the write | 17.7 | 15.9 |
+| While the window is opened | 23.3 | 14.4 |
+| The leader is lost in the write | 22.9 | 18.6 |
+| Each input file is on two machines' own disks | | 9.2 |
+| One of those is lost late in the write | | 15.4 |
 | An erasure of 2,000 riders from three weeks | 16.7 | 16.8 |
 | A machine is lost after 7 s | 36.9 | 27.7 |
 | One falls to a tenth of its speed after 7 s | 51.0 | 31.9 |
+
+The two releases did not alternate, and the erasures ran before their search was kept.
+
+**The aim of 4 s for a lost machine is not shown.** Here a loss costs 4 to 8 s over the quicker clean run. For the worker that was lost in the write, 1 to 1.7 s went to noticing it, 0.3 to the new epoch, 1.2 to sending its rows and 2.0 to writing its range. The fit then lost 0.9 s for want of a head start, and 0.6 to an assignment. These steps follow one another, and none shrinks with the number of machines, since one node still writes a whole range. We have not run it among 64 machines.
+
+A machine that fell to a tenth of its speed in a refresh's write was left only after 13 s, since its trial was awaited without a limit. A change that writes now has training's limit. The move then came after 7 s, and the refresh took 19.0 s, against 25.4.
 
 ### Fitting on the homes' ranges too
 
