@@ -19,7 +19,7 @@ The first fix held each new file against the stored ones. A day that came again 
 
 **Fix.** The new files are now also counted together, as the stored ones were. Two files of one add are compared in the rows that no third file of it has. A chain of overlapping exports has such a day at its start, however wide they are.
 
-**Rejected.** Comparing every pair of new files would refuse an ordinary export. A writer that sorts its rows and deals them out in turns to k files gives neighbours equal counts in about (k - 1) / k of the rows, which passes 80% from five files on. With exactly two it is half. This was calculated, and not tried.
+**Rejected.** Comparing every pair of new files would refuse an ordinary export. A writer that sorts its rows and deals them out in turns to k files gives neighbours equal counts in about (k - 1) / k of the rows, which passes 80% from five files on. With exactly two it is half. This was calculated, and not tried. [Two dealt files were then refused](a-second-tester-of-the-fixes-of-adds.md), since it is half only on average.
 
 **Cost.** The share needs all of a file's rows, so such an add of several files no longer stores its bulk unseen. Shuffling and writing four files of a million taps, with times to the second, took 0.27 to 0.29 s of one core without the option, and 0.78 to 0.88 s with it (2.0 to 2.5 s before it skipped the comparison with no stored rows). With whole hours, where no row is of the bulk, it took 0.8 s. Each was run three times on a busy host. Other datasets pay nothing.
 

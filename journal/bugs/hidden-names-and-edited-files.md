@@ -38,7 +38,7 @@ Always taking the changed file for a new one lets its dropped rows beat their co
 **Cost.** An edited file that has lost rows to later ones is read a second time, in that one add. This was not timed. Notes and plans have new fields, with defaults. A name that was hidden before this has no followers, so it can be asked about once.
 
 **What stays.** A changed file that has shrunk is still passed over where no hash can tell: with `--reverts`, on days without hashes, and if its only news are rows that are dropped, incomplete or filtered out, or whose stored rivals have left. With `--reverts`, a Parquet file or a short text is refused if it has kept its number of rows.
-By the code, a late file that repeats rows of a hidden file which is gone takes them over unasked, and the next late one can then change them.
+[A later round](a-second-tester-of-the-fixes-of-adds.md) mended a late file that only repeats a hidden one, and no longer takes a grown file for a new one.
 An add that brings back an unloaded week or dropped days still only raises a day's counts, as described next.
 
 **A bug in this fix, and an older one.** An add that read any file again only raised each day's count of incomplete rows to what it had read. So it missed late ones in its new files: 30 for 33 in the test. A late file beside dropped rows had always done that, and now an edited file did too. The mark mends both. It also replaced the first fix of the second row, which sent grown files through the hashes and so refused true corrections.

@@ -5,6 +5,7 @@ import shutil
 from datetime import timedelta
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from elastic_cp import InputError, fit
@@ -131,12 +132,14 @@ def test_a_trimmed_file_is_known_beside_an_erased_station_and_an_unloaded_week(d
     assert dataset.show().rows == sum(row["card"] != gone for row in taps(0) + taps(7))
 
 
-def test_a_second_correction_under_a_fixed_name_counts_after_an_erasure(add, dataset, tmp_path):
+def test_a_second_correction_under_a_fixed_name_needs_another_after_an_erasure(add, dataset, tmp_path):
     add(write(tmp_path / "taps.csv", rows := taps(0)), order="added")
     dataset.erase({"card": ["nobody"]})
     assert add(write(tmp_path / "fixes.csv", voided(rows[:50]))) == 50
     write(tmp_path / "taps.csv", changed(rows[:50], time=lambda own: own + timedelta(1)) + rows[50:])
-    assert add(tmp_path) == 0
+    with pytest.raises(InputError, match="in a file with another name"):
+        add(tmp_path)
+    assert add((tmp_path / "taps.csv").rename(tmp_path / "again.csv"), reverts=False) == 0
     assert dataset.show().rows_by_day == {str(day(0)): 150, str(day(1)): 50}
 
 
@@ -178,6 +181,52 @@ def test_two_exports_of_one_add_do_not_overlap_where_equal_rows_are_usual(datase
 def test_rows_that_were_dealt_out_in_turns_are_no_copies(dataset, tmp_path, parts):
     rows = sorted(timed(taps(0, 3000), "%Y-%m-%d %H:00"), key=lambda row: [row[own] for own in STORED[1:]])
     assert dataset.add(in_parts(tmp_path, rows, parts), **USUAL).rows == 3000
+
+
+@pytest.mark.parametrize("together", [True, False])
+def test_two_dealt_files_of_few_distinct_rows_are_no_copies(dataset, tmp_path, together):
+    rows = timed([row for number in range(500) for row in taps(number, 150)], "%Y-%m-%d")
+    rows.sort(key=lambda row: [row[own] for own in ("time", "station", "fare")])
+    first, _ = in_parts(tmp_path, rows, 2)
+    if not together:
+        dataset.add(first, **USUAL)
+    assert dataset.add(tmp_path, **USUAL).rows == len(rows)
+
+
+@pytest.mark.parametrize("together", [True, False])
+@pytest.mark.parametrize("form", ["%Y-%m-%d %H:00", "%Y-%m-%d %H:%M"])
+def test_an_export_does_not_begin_before_the_last_one_ended(dataset, tmp_path, form, together):
+    morning = [row for row in taps(1, 900) if row["time"].hour < 12]
+    first = write(tmp_path / "a.csv", timed(taps(0, 900) + morning, form))
+    if not together:
+        dataset.add(first, **USUAL)
+    write(tmp_path / "b.csv", timed(taps(1, 900) + taps(2, 900), form))
+    with pytest.raises(InputError, match=rf"b\.csv repeats {len(morning)} rows of {day(1)} .*a\.csv"):
+        dataset.add(tmp_path, **USUAL)
+    write(tmp_path / "b.csv", timed([row for row in taps(1, 900) if row not in morning], form))
+    assert dataset.add(tmp_path, **USUAL).rows == 1800
+
+
+@pytest.mark.parametrize(
+    ("name", "has_rider", "reverts"),
+    [("a.parquet", True, None), ("a.parquet", False, None), ("a.csv", True, None), ("a.parquet", True, True)],
+)
+def test_an_edited_file_is_known_though_its_writer_has_made_it_larger(
+    add, dataset, tmp_path, name, has_rider, reverts
+):
+    size = write(path := tmp_path / name, rows := taps(0) + taps(1)).stat().st_size
+    write(tmp_path / "b.csv", voided(taps(1)[:50]))
+    add(tmp_path, order="added", reverts=reverts)
+    dataset.erase({"card": [gone := rows[60]["card"] if has_rider else "nobody"]})
+    left = dataset.drop(day(1)).rows
+    write(path, [row for row in rows if row["card"] != gone])
+    if name == "a.csv":
+        path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n") + b"\r\n" * 2000)
+    else:
+        pq.write_table(pq.read_table(path), path, compression="none", row_group_size=20)
+    assert path.stat().st_size > size
+    assert (dataset.add(tmp_path).files_added, dataset.show().rows) == (0, left)
+    assert add(tmp_path) == sum(row["card"] != gone for row in taps(1)[:50])
 
 
 def test_an_edited_file_that_has_grown_counts_its_incomplete_rows_once(cluster, dataset, tmp_path):
@@ -324,3 +373,14 @@ def test_a_trimmed_file_whose_corrected_rows_were_dropped_is_no_new_one(add, dat
     left = dataset.erase({"card": [gone := rows[-1]["card"]]}).rows
     write(tmp_path / "0.csv", [row for row in rows if row["card"] != gone])
     assert (dataset.add(tmp_path).files_added, dataset.show().rows) == (0, left)
+
+
+def test_a_late_file_does_not_take_over_the_rows_of_a_hidden_name_unasked(add, dataset, tmp_path):
+    add(first := write(tmp_path / "taps-120000.csv", (fixes := voided(taps(0)[:50])) + taps(2)))
+    dataset.erase({"card": ["120000"]})
+    first.unlink()
+    with pytest.raises(InputError, match="cannot tell which sorts later"):
+        add(write(tmp_path / "taps-060000.csv", fixes + taps(1)))
+    assert add(write(tmp_path / "taps-130000.csv", fixes + taps(1)), allow_overlap=True) == 50
+    assert add(write(tmp_path / "taps-070000.csv", taps(0))) == 50
+    assert add(write(tmp_path / "taps-140000.csv", taps(2) + taps(3))) == 50

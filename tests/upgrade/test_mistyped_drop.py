@@ -43,21 +43,23 @@ def test_the_right_date_brings_back_every_file_and_no_erased_rider(release, tmp_
 
 
 @pytest.mark.parametrize("release", ["94699a4e"], indirect=True)
-def test_rows_without_a_time_or_a_key_come_back_once(release, tmp_path):
+@pytest.mark.parametrize(("key", "drops"), [(["--no-key"], [7]), (["--key", ",".join(KEY)], [0, 7])])
+def test_rows_without_a_time_come_back_once(release, tmp_path, key, drops):
     home, folder = tmp_path / "cluster", tmp_path / "taps"
     release.run("cluster", "up", home, "--nodes", 2)
     try:
         for number in (0, 7):
             timeless = changed(taps(number, 10, "no time"), time=lambda _: None)
             write(folder / f"{number}.parquet", taps(number) + timeless)
-            words = "--modes", ",".join(STORED), "--no-key", "--drop-incomplete", "--cluster", home
+            words = "--modes", ",".join(STORED), *key, "--drop-incomplete", "--cluster", home
             release.run("dataset", "add", "taps", folder, *words)
     finally:
         release.run("cluster", "down", home)
     with Cluster.up(home, 2) as cluster:
         try:
-            (dataset := cluster.dataset("taps")).drop(day(7))
-            dataset.add(folder, refill=day(0))
-            assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == 420
+            for first in drops:
+                (dataset := cluster.dataset("taps")).drop(day(first))
+                dataset.add(folder, refill=day(min(first - 1, 0)))
+                assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == 420
         finally:
             cluster.down()

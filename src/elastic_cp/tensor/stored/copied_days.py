@@ -2,19 +2,19 @@
 
 That a new row equals a stored one then tells nothing. But a copy also has each row exactly as often as the
 original, and either may lie in several files. Between independent files, that holds for at most 37% of the
-rows. Two files of one add are compared only in the rows that no third has, since a writer that deals its rows
-out in turns gives many files the same counts.
+rows. A writer that deals its rows out in turns gives files the same counts, or ones that differ by one. So
+such near misses speak against a copy, and two files of one add are compared only in rows that no third has.
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.stored.columns import each
-from elastic_cp.tensor.stored.row_matcher import Matcher, first_equals
+from elastic_cp.tensor.stored.row_matcher import Matcher, first_equals, is_among
 from elastic_cp.tensor.stored.rows import Rows
 
 ANY = -1
@@ -25,8 +25,13 @@ OF_THE_ADD = -3
 """Less a new file's first piece, it stands for that file in the place of the other."""
 COPIED_SHARE, FEWEST_ROWS = 0.8, 50
 
-Count = tuple[int, int, int, int]
-"""A new file's first piece, another file, a day, and the rows that both have equally often."""
+SAME, NEAR, LEAD = range(3)
+"""Measures: rows that both files have equally often; or nearly so; and the points of their distinct rows."""
+POINTS, LEAST_LEAD = {SAME: 1, NEAR: -4}, 15
+"""Two dealt files have such a lead on at most one day in 32,768."""
+
+Count = tuple[int, int, int, int, int]
+"""A new file's first piece, another file, a day, a measure, and its amount."""
 
 
 class _Tallies(NamedTuple):
@@ -54,7 +59,7 @@ class Copies:
     def __init__(self, matcher: Matcher, dated: int, days: Array) -> None:
         """`days` has the day of each code in the `dated` column."""
         self._matcher, self._dated, self._days = matcher, dated, days
-        self._rows = Counter[tuple[int, int, int]]()
+        self._sums = Counter[tuple[int, ...]]()
 
     def meet(self, met: Rows) -> None:
         """As in the matcher."""
@@ -69,39 +74,51 @@ class Copies:
         self._add(new, ANY)
         self._add(joined := new.together(), ANY)
         for ours in (new, joined) if len(stored.rows) else ():
-            self._add(ours.only(np.isin(ours.marks, stored.together().marks)), TOGETHER)
-            same, order = stored.only(np.isin(stored.marks, ours.marks)), np.argsort(ours.marks)
-            self._add(ours.only(order[ours.marks[order].searchsorted(same.marks)]), same.files)
+            marks, all_marks = ours.marks[order := np.argsort(ours.marks)], stored.together().marks
+            for gap, measure in (0, SAME), (-1, NEAR), (1, NEAR):
+                self._add(ours.only(is_among(ours.marks, all_marks + gap)), TOGETHER, measure)
+                same = stored.only(is_among(stored.marks + gap, marks))
+                self._add(ours.only(order[marks.searchsorted(same.marks + gap)]), same.files, measure)
         pairs = np.flatnonzero(np.bincount(new.groups)[new.groups] == 2)[::2]
-        pairs = pairs[new.rows[pairs] == new.rows[pairs + 1]]
-        self._add(new.only(pairs + 1), OF_THE_ADD - new.files[pairs])
+        for gap, measure in (0, SAME), (1, NEAR):
+            own = pairs[abs(new.rows[pairs] - new.rows[pairs + 1]) == gap]
+            self._add(new.only(own + 1), OF_THE_ADD - new.files[own], measure)
 
-    def _add(self, new: _Tallies, others: Array | int) -> None:
+    def _add(self, new: _Tallies, others: Array | int, measure: int = SAME) -> None:
         if not len(new.rows):
             return
         kinds = np.stack(np.broadcast_arrays(new.files, others, new.days))
         places = kinds - kinds.min(axis=1, keepdims=True)
         codes = np.ravel_multi_index(tuple(places), places.max(axis=1) + 1)
         _, firsts, codes = np.unique(codes, return_index=True, return_inverse=True)
-        sums = np.bincount(codes, new.rows).astype(np.int64).tolist()
-        self._rows.update(dict(zip(map(tuple, kinds[:, firsts].T.tolist()), sums, strict=True)))
+        sums, distinct = np.bincount(codes, new.rows).astype(np.int64).tolist(), np.bincount(codes).tolist()
+        for kind, rows, count in zip(kinds[:, firsts].T.tolist(), sums, distinct, strict=True):
+            self._sums.update({(*kind, measure): rows, (*kind, LEAD): POINTS[measure] * count})
 
     def counts(self) -> list[Count]:
         """Pairs of new files are many, so those that share little in this range are left out."""
         return [
-            (new, other, day, rows)
-            for (new, other, day), rows in self._rows.items()
-            if other > OF_THE_ADD or 2 * rows >= self._rows[new, ANY, day]
+            (new, other, day, measure, amount)
+            for (new, other, day, measure), amount in self._sums.items()
+            if other > OF_THE_ADD
+            or 2 * (self._sums[new, other, day, SAME] + self._sums[new, other, day, NEAR])
+            >= min(self._sums[own, ANY, day, SAME] for own in (new, OF_THE_ADD - other))
         ]
 
 
-def first_copied(counts: Iterable[Count]) -> Count | None:
-    """Takes those of all ranges. One that can name its files comes first."""
-    total = Counter[tuple[int, int, int]]()
-    for new, other, day, rows in counts:
-        total[new, other, day] += rows
-    for new, other, day in sorted(total, key=lambda own: (own[0] < 0, own[1] < 0, own)):
-        rows = total[new, other, day]
-        if other != ANY and rows >= max(FEWEST_ROWS, COPIED_SHARE * total[new, ANY, day]):
+def first_copied(counts: Iterable[Count], stored: Mapping[int, int]) -> tuple[int, int, int, int] | None:
+    """Two files, a day and their same rows, from all ranges' counts and the `stored` rows by day.
+
+    Either file may have only a part of that day. A copy that can name its files comes first.
+    """
+    total = Counter[tuple[int, ...]]()
+    for own in counts:
+        total[own[:-1]] += own[-1]
+    for new, other, day in sorted({own[:3] for own in total}, key=lambda own: (own[0] < 0, own[1] < 0, own)):
+        rows, ours = total[new, other, day, SAME], total[new, ANY, day, SAME]
+        is_stored = other > OF_THE_ADD
+        least = min(ours, stored.get(day, ours) if is_stored else total[OF_THE_ADD - other, ANY, day, SAME])
+        is_clear = total[new, other, day, LEAD] >= LEAST_LEAD or (is_stored and rows == least)
+        if other != ANY and is_clear and rows >= max(FEWEST_ROWS, COPIED_SHARE * least):
             return new, other, day, rows
     return None

@@ -41,7 +41,7 @@ from elastic_cp.tensor.stored.columns import (
     week_of,
 )
 from elastic_cp.tensor.stored.contests import Contest, Outcome, Unhashed, summed
-from elastic_cp.tensor.stored.copied_days import Copies
+from elastic_cp.tensor.stored.copied_days import Copies, Count
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.file_reader import (
     Cut,
@@ -162,8 +162,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     equal_to_stored: list[tuple[int, int, int]]
     sampled: dict[int, int]
     """Both as in the matcher."""
-    copied: list[tuple[int, int, int, int]]
-    """As in `copied_days.py`."""
+    copied: list[Count]
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     weeks_of_files: list[tuple[int, int]]

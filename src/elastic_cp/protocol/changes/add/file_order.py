@@ -74,7 +74,7 @@ def with_outcome(files: Sequence[Added], stored: int, outcome: Outcome) -> list[
         # Of a table it only matters whether a later input has corrected it.
         kept = tuple(lost_to[-1:]) if own.is_table else tuple(lost_to) if is_whole else None
         noted[at] = replace(own, lost_to=kept, is_corrected=own.is_corrected or at in corrected)
-    for loser, winner, _ in outcome.corrected:
+    for loser, winner, _ in (*outcome.corrected, *outcome.repeated):
         if erased_names.DIGEST.search(files[loser].place):
             noted[loser] = replace(noted[loser], followers=(*noted[loser].followers, winner))
     for loser, winner, rows in outcome.repeated:
@@ -188,16 +188,16 @@ async def beside_hidden(view: View, notes: Notes, sources: Sequence[Source]) -> 
 
 
 def _refuse_hidden_places(files: Sequence[Added], stored: int, outcome: Outcome) -> None:
-    for loser, winner, rows in outcome.corrected:
+    for loser, winner, rows in (*outcome.corrected, *outcome.repeated):
         old, new = files[loser], files[winner]
         is_by_name = loser < stored <= winner and not (old.is_table or new.follows_earlier)
         if is_by_name and erased_names.may_precede(
             new.place, old.place, (files[at].place for at in old.followers)
         ):
             raise InputError(
-                f"{new.path} would change {rows:,} rows of {old.name(loser)}, whose name has an erased "
+                f"{new.path} would replace {rows:,} rows of {old.name(loser)}, whose name has an erased "
                 "label, so the dataset cannot tell which sorts later. Nothing was added. Name that file in "
-                "this add too; or say --allow-overlap if the new rows count"
+                "this add too; or say --allow-overlap if the new file is the later one"
             )
 
 

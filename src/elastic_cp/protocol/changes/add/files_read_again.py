@@ -190,7 +190,8 @@ def as_read(files: Sequence[Added], stored: int, plan: Plan, last_day: int) -> l
     """The first so many `files` were `stored` before the add, which has this last day."""
     noted = [*files[:stored], *(replace(own, undated_day=last_day) for own in files[stored:])]
     for at, weeks in plan.again.items():
-        day = plan.undated_days.get(at, last_day) if week_of(UNDATED) in weeks else noted[at].undated_day
+        are_new = plan.ranks is None and week_of(UNDATED) in weeks  # With a key, stored ones keep their day.
+        day = plan.undated_days.get(at, last_day) if are_new else noted[at].undated_day
         noted[at] = replace(noted[at], lacks_before=None, undated_day=day, lacks_hashes=False)
     return noted
 

@@ -5,8 +5,8 @@ Rules:
   skipped wherever it lies, and keeps its place in the order.
 - Other bytes at a stored file's path are that file if they have just its stored rows after an erasure. They
   are a new one if that file is found elsewhere, or with `--order added`. Otherwise they are refused.
-- With that order, such a file may also correct its superseded rows again. If it has not shrunk, it is new
-  where hashes guard it, and else refused. Otherwise it is read again, and refused if a row has never lost.
+- With that order, such a file may also correct its superseded rows again. So it is read again, and refused
+  if a row has never lost. Where no hashes tell that, it is refused unless it has shrunk.
 - A second copy beside the first is a file of its own only on the user's word, and where that would matter.
 - A table from memory is one input. It is in only if all its parts are.
 """
@@ -18,7 +18,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
-from elastic_cp.protocol.changes.add import changed_files, file_checks, file_order, files_read_again
+from elastic_cp.protocol.changes.add import changed_files, file_checks, file_order
 from elastic_cp.protocol.changes.add.paths import moved
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
@@ -31,6 +31,7 @@ from elastic_cp.tensor.input.files import refuse_twins
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.source import BY_ADD, InputFile, InputOptions
+from elastic_cp.tensor.stored.columns import week_of
 
 
 def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
@@ -82,17 +83,18 @@ async def of_files(
     own_files = await _files_of_their_own(view, dataset, listing, copies)
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
     trimmed = await _only_trimmed(view, dataset, notes, changed, listing.named)
-    incomplete, edited = files_read_again.incomplete(dataset, notes) if trimmed else set(), []
+    is_by_add, edited, end = options.order == BY_ADD, [], dataset.unhashed_before
     for at, source in sorted(changed.items()):
         old, new = notes.added[at], source.file
-        is_whole = old.is_corrected and (new.size >= old.file.size or new.rows == old.file.rows)
-        if at in trimmed and not (options.order == BY_ADD and is_whole):
-            lacks_hashes = dataset.reverts or old.lacks_hashes or old.lacks_before or at in dataset.lacking
-            edited += [at] * (options.order == BY_ADD and old.lost_to != () and not lacks_hashes)
-        elif options.order != BY_ADD or (at in trimmed and (dataset.reverts or at in incomplete)):
+        lacks_hashes = dataset.reverts or old.lacks_hashes or old.lacks_before or at in dataset.lacking
+        is_blind = old.is_corrected and (lacks_hashes or (end and min(old.weeks or [0]) <= week_of(end - 1)))
+        has_grown = new.size >= old.file.size and table_suffix(new.path) != ".parquet"
+        if at in trimmed and not (is_by_add and is_blind and (has_grown or new.rows == old.file.rows)):
+            edited += [at] * (is_by_add and old.lost_to != () and not lacks_hashes)
+        elif at in trimmed or not is_by_add:
             raise file_order.has_changed(new.path, dataset)
         else:
-            listing.new[new.path] = replace(listing.named.pop(at), is_counted=at in trimmed)
+            listing.new[new.path] = listing.named.pop(at)
     if not options.key:
         await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
     recognized = await compute(lambda: listing.recognized(digests, unpacked))

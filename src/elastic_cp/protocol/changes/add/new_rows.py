@@ -83,6 +83,6 @@ async def judge(intent: Intent, inputs: Inputs, new: DatasetRecord, plan: Plan, 
         inputs.schema
     ):  # Merged files meet the new rows in any case.
         await view.cluster.host.threads.compute(
-            lambda: overlaps.refuse_stored_rows(new.name, inputs, earlier, counts)
+            lambda: overlaps.refuse_stored_rows(intent.dataset, inputs, earlier, counts)
         )
     await spellings.refuse_two_spellings(view, Add(intent.dataset, new, plan, inputs, earlier))

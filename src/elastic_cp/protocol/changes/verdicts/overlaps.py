@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.notes import Added
+from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.load import shuffle_steps
 from elastic_cp.tensor.days.calendar import date_of
@@ -40,9 +41,9 @@ def overlap_among(
     return None
 
 
-def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts: Counts) -> None:
-    files = [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
-    if copied := first_copied(counts.copied):
+def refuse_stored_rows(old: DatasetRecord, inputs: Inputs, added: Sequence[Added], counts: Counts) -> None:
+    name, files = old.name, [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
+    if copied := first_copied(counts.copied, old.rows_by_day):
         new, other, day, rows = copied
         source = added[other].name(other) if other >= 0 else "several files"
         holder = (
@@ -52,7 +53,7 @@ def refuse_stored_rows(name: str, inputs: Inputs, added: Sequence[Added], counts
         )
         raise InputError(
             f"{'this add' if new == TOGETHER else files[new].path} repeats {rows:,} rows of {date_of(day)} "
-            f"that {holder}, each exactly as often, and they would count twice. Leave out the days that "
+            f"that {holder}, each exactly as often, and they would count twice. Leave out the rows that "
             "come again; or say --allow-overlap for this add, if all count"
         )
     equal, sampled = {(piece, stored): rows for piece, stored, rows in counts.equal_to_stored}, counts.sampled
