@@ -48,6 +48,14 @@ Eight machines of 0.45 of a core fitted 101 million nonzeros. Times are from the
 | At a fifth | 7.9 | 25.8 |
 | At a twentieth | 13.5 | Not run |
 
+**A machine at a twentieth from the start was often never named.** Before the load had ended, a trial waited for it without a limit of its own, and one that timed out gave no verdict. The next came 10 s later. A clean fit took 11.4 s.
+
+| | Seconds |
+|---|---|
+| Before | 15.6, 38.1 |
+| A trial that times out names the machine | 21.8, 22.6, 28.2, 34.0. In the longest the first trial still gave no verdict, for a reason that we did not find. |
+| And until the reading begins, a trial waits as briefly as in training | 17.9, 19.7, 20.0, 21.1, each named after 3 s |
+
 No move can be shown never to lengthen a job: the machine may recover just after it, and no program knows that. The worst that a move then costs is its own 1.5 to 2.5 s. The rule for a fit near its end ran only in the simulator.
 
 **Tests.** `tests/simulation/test_frequent_kills.py`.

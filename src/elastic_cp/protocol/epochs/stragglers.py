@@ -165,8 +165,9 @@ async def _try(view: View, machines: list[str], patience: float) -> dict[str, fl
     doubted, awake = asyncio.ensure_future(run(are_doubted=True)), asyncio.ensure_future(awake_from())
     try:
         await run(are_doubted=False)
-        # A loaded job or a change that writes moves at little cost, and a starved node may answer very late.
-        moves_cheaply = view.writer.record.layout or (view.spec.change and view.writer.phase == "build")
+        # A move is cheap for a change that writes or a fit that is not reading. A starved node answers late.
+        cheap_in = ("build",) if view.spec.change else ("list", "survey")
+        moves_cheaply = view.writer.record.layout or view.writer.phase in cheap_in
         is_pressing = moves_cheaply and not members.slow.keys() >= set(machines)
         usual_s = now() - began
         await asyncio.wait([doubted], timeout=usual_s * (patience - 1) if is_pressing else None)
