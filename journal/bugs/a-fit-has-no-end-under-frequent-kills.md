@@ -43,9 +43,10 @@ The same fit ran on five cores of a busy computer, with eight machines of 0.45 o
 | Causes 1 and 2 mended, and each node a relay for its own four blocks | 45.7 |
 | And 3, 4 and 5 | 37.6, 37.4 |
 | As it was kept, without those relays. Clean fits beside them took 12.5 and 12.8 s. | **33.7, 33.5, 33.6, 29.4** |
-| The same, with kills from training on | 26.7, 33.0 |
+| At 65d2fc6b, with other victims, beside a clean fit of 14.0 s | **41.5** |
+| With kills from training on | 26.7, 33.0 |
 
-So it takes 2.3 to 2.7 times the clean time, where the target is 3. Two results were verified. The computer's load changed between the rows, so they do not tell each cause's share exactly.
+So it takes 2.3 to 2.96 times the clean time, where the target is 3, and a run with more lost leaders may miss that. Three results were verified. The computer's load changed between the rows, so they do not tell each cause's share exactly.
 
 ### The causes
 
