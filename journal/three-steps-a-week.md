@@ -28,6 +28,8 @@ This is the quickest of three clean refreshes at c34cfd08, on quicker machines. 
 | **A warm fit's first pass is cut** when nine in ten are ready, since the second replaces its counts | 0.27 s above, from nine in ten to the last | The cut blocks are less far along. |
 | **A warm fit tries its last refit after the third pass too** | One step of six, below | A refit in vain, if the residual falls less than five times |
 
+Those gains are read from the trace above, and add up to about 2.4 s in place of 3.2. [The table of a later run](where-the-time-goes.md) has what was measured. On one machine, where passes are long, none of this applies: a first refresh there still makes three whole passes.
+
 None of these changes what "converged" needs. In `test_cuts.py`'s tensor, six warm fits with up to four slow blocks of 40 end within 0.005% of their earlier fits. Their virtual time is between 0.73 and 1.01 of what it was.
 
 Eight real fits of 39 million nonzeros on 12 nodes, seven of them with one or two nodes killed 0.2 to 0.5 s into training, all converged within 0.02% of each other, with every check on.
