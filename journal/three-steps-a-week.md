@@ -23,16 +23,32 @@ This is the quickest of three clean refreshes at c34cfd08, on quicker machines. 
 
 | Change | What it gains by itself | Its cost |
 |---|---|---|
-| **Each machine adds up its own nodes' counts,** and then each run of nine machines. That was only done up to 32 machines. Beyond, a row of the mesh did it, so two thirds of every node's 1.56 MB crossed the tunnel, both ways. | A machine sent about 18 MB in an exchange, and now sends 3 (computed). | A hop more each way |
+| **Each machine adds up its own nodes' counts,** and then each run of nine machines. That was only done up to 32 machines. Beyond, a row of the mesh did it, so two thirds of every node's 1.56 MB crossed the tunnel, both ways. | [Over half of a wide tensor's bytes](bugs/the-search-s-winner-killed-its-holders.md). Nothing for the weekly fit, as below, so it now begins at 8 MB of shared rows. | A hop more each way |
 | **A pass that is likely to be the last closes the center.** It waits for all blocks, and sends whole counts. That is a warm fit's second pass, or one of the first four after a residual under 5. | The closing step: 0.40 s above, less about 0.1 for the pass that is no longer cut | If the fit goes on, that step has waited for its slowest block. |
 | **A warm fit's first pass is cut** when nine in ten are ready, since the second replaces its counts | 0.27 s above, from nine in ten to the last | The cut blocks are less far along. |
 | **A warm fit tries its last refit after the third pass too** | One step of six, below | A refit in vain, if the residual falls less than five times |
 
-Those gains are read from the trace above, and add up to about 2.4 s in place of 3.2. [The table of a later run](where-the-time-goes.md) has what was measured. On one machine, where passes are long, none of this applies: a first refresh there still makes three whole passes.
+Those gains are read from the trace above. On one machine, where passes are long, the last three do not apply: a first refresh there still makes three whole passes.
 
 None of these changes what "converged" needs. In `test_cuts.py`'s tensor, six warm fits with up to four slow blocks of 40 end within 0.005% of their earlier fits. Their virtual time is between 0.73 and 1.01 of what it was.
 
 Eight real fits of 39 million nonzeros on 12 nodes, seven of them with one or two nodes killed 0.2 to 0.5 s into training, all converged within 0.02% of each other, with every check on.
+
+## At full size
+
+72b118c1 and 94699a4e ran in turns, on slower and more uneven machines than those above. Every refresh took three steps, and the fits agree within 0.05%. 94699a4e has no closing step.
+
+| Seconds from the first pass | To the last seal | To the commit |
+|---|---|---|
+| 94699a4e, which had left out one very slow machine | 2.7, 2.5, 2.8 | 3.8, 3.5, 4.1 |
+| 72b118c1, without that machine | 2.3 | 3.9 |
+| 72b118c1, with it | 4.6, 4.0 | 6.3, 6.0 |
+
+**So the aim of 2.3 s is missed.** The closing step no longer costs an exchange, and that is all.
+
+- **The final counts need one whole pass of every block.** That machine took 1.4 to 1.8 s for it, where the median took 0.3, and up to 1.0 s for the refit. Only moving its work before training would help.
+- **Sums by machine were a wrong guess for 1.56 MB.** They cut a machine's bytes in an exchange from about 18 MB to 3, but the tunnel had not been the limit. An owner took 47 to 96 ms to collect a step, against 20 to 29 through the mesh's rows, since more of its sums pass two slow machines. The weekly fit is back on the rows. That has not run again.
+- **The save** ends with one machine's disk or cores, 1.2 s after the median's.
 
 ## Why one week took six steps
 

@@ -21,6 +21,8 @@ from elastic_cp.protocol.train.messages import Head, Relays
 
 LEAST_SUMMED_BYTES = 250_000
 """Of the shared rows. Fewer cross a link within a zone sooner than they take another hop."""
+TIMES_AS_MANY_FOR_RUNS = 32
+"""Of those bytes. Runs of machines take yet another hop. See journal/three-steps-a-week.md."""
 BLOCKS_FOR_A_THIRD_KEEPER = 16
 """With fewer, it would add over a sixteenth of the shared rows to what each worker reads."""
 
@@ -88,7 +90,8 @@ def _areas(view: View, problem: Problem) -> dict[str, str]:
     if len({node.zone for node in nodes}) > 1:
         return zones
     machines = len({node.machine for node in nodes})
-    if 4 * problem.settings.rank * rows < LEAST_SUMMED_BYTES or machines > len(nodes) / 2:
+    least_bytes = LEAST_SUMMED_BYTES * (TIMES_AS_MANY_FOR_RUNS if machines > tree.WIDEST else 1)
+    if 4 * problem.settings.rank * rows < least_bytes or machines > len(nodes) / 2:
         return {}
     size = tree.group_size(len(zones))
     return {name: f"{zones[name]} {at // size}" for at, name in enumerate(sorted(zones))}
