@@ -47,7 +47,7 @@ Eight real fits of 39 million nonzeros on 12 nodes, seven of them with one or tw
 **So the aim of 2.3 s is missed.** The closing step no longer costs an exchange, and that is all.
 
 - **The final counts need one whole pass of every block.** That machine took 1.4 to 1.8 s for it, where the median took 0.3, and up to 1.0 s for the refit. Only moving its work before training would help.
-- **Sums by machine were a wrong guess for 1.56 MB.** They cut a machine's bytes in an exchange from about 18 MB to 3, but the tunnel had not been the limit. An owner took 47 to 96 ms to collect a step, against 20 to 29 through the mesh's rows, since more of its sums pass two slow machines. The weekly fit is back on the rows. That has not run again.
+- **Sums by machine were a wrong guess for 1.56 MB.** They cut a machine's bytes in an exchange from about 18 MB to 3, but the tunnel had not been the limit. In four fits each, the median owner took 47 to 127 ms to collect a step, against 19 to 56 through the rows of the mesh. We suppose that more of its sums pass slow machines. The weekly fit is back on the rows. That has not run again.
 - **The save** ends with one machine's disk or cores, 1.2 s after the median's.
 
 ## Why one week took six steps
