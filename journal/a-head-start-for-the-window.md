@@ -38,6 +38,19 @@ In a keyed refresh on 512 nodes, 5.3 s passed between the last node's written we
 
 The first two rows are one pair of runs against `94699a4e`, since that machine's disk had no room for a second refresh. The others are single runs on a busy host. Their machines are equally quick, and their blocks have a hundredth of the rows, so they cannot show what the head start hides. The smaller changes were not timed apart.
 
+## At full size
+
+Three keyed refreshes on 512 nodes took turns with `94699a4e`. From the last written range to the first pass they took **5.3, 2.9 and 4.9 s** at `72b118c1`, against 5.9, 6.5 and 5.6. The aim of 1.5 s is missed. The whole refresh was no quicker.
+
+One machine lost 45% of its cores to its host, which is near the bound at which a machine counts as slow. `94699a4e` left one machine out of all three jobs, and ours did so only in the third. So the two sides did not work on the same machines.
+
+| Run | What stood in the way |
+|---|---|
+| 5.3 s and 2.9 s | The guess was right, and nine tenths of the blocks were open when they were asked for. But the last writer was also the last to open, 3.3 and 1.7 s after its write. The labels then took 0.8 and 0.5 s, and the warm check waited 0.4 and 0.1 s for the two slowest machines. |
+| 4.9 s | With a machine left out, the add keeps the dataset's 508 ranges, and the fit cuts 500 blocks. So there was no head start, nearly every file lay in two blocks, and their stored sums did not serve. The median opening took 1.2 s. |
+
+Searchers are now chosen last among nodes that have been slow, which has not run at full size. The rest is open. A machine at half the speed needs a smaller range. Reading the old weeks early for another cut might gain 0.5 s, but it would add remote reads to the shuffle, and we could not measure that.
+
 ## What failed, and what was not tried
 
 | Option | Verdict |

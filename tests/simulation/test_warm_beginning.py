@@ -5,8 +5,9 @@ import asyncio
 import numpy as np
 import pytest
 
-from elastic_cp.model.search import continuation, samples
+from elastic_cp.model.search import continuation, samples, tournament
 from elastic_cp.model.search.earlier import Earlier
+from elastic_cp.protocol.epochs import stragglers
 from elastic_cp.protocol.load import sums
 from tests.simulation import counting, users
 from tests.simulation.scenarios import finished, followers, play, reply, request, written
@@ -80,3 +81,17 @@ def test_the_first_nodes_pass_the_earlier_rows_on(has_changed):
         assert (await finished(world, job)).epoch == 1
 
     play(story, World(0, 8))
+
+
+def test_a_machine_that_has_been_slow_checks_nothing(has_changed):
+    async def story(world):
+        slow, checkers = followers(world)[0], set()
+        world.leader.node._election.leader._members.speeds.usual[slow.machine] = 0.5
+        world.watchers.append(lambda seen: request("Continue")(seen) and checkers.add(seen.place))
+        await finished(world, await warm_job(world, grid=(8, 1, 1)))
+        assert checkers and slow not in checkers
+
+    world = World(0, 8)
+    world.limits += [(stragglers, "MOST_SHUNNED", 0.25), (samples, "LEAST_COUNTED", 1)]
+    world.limits.append((tournament, "MOST_SEARCHERS", 6))
+    play(story, world)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from elastic_cp.model.search import tournament
 from elastic_cp.protocol.core.ports import Member
+from elastic_cp.protocol.epochs import stragglers
 from elastic_cp.protocol.epochs.allocation import SMALLEST_TEAM
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.search import stand_ins
@@ -20,7 +21,7 @@ class Searcher(NamedTuple):
 
 
 def choose(view: View, shape: Sequence[int], ranks: Sequence[int]) -> list[list[Searcher]]:
-    """Each team's searchers: one a node and a core, spread over the layers, and the coordinator last.
+    """Each team's searchers: one a node and a core, spread over the layers. The leader and slow ones last.
 
     Workers without a block join the search of a single one, unless their replicas would need much memory.
     Those who searched in an earlier epoch come first, and stay together, since they have samples and trials.
@@ -28,9 +29,9 @@ def choose(view: View, shape: Sequence[int], ranks: Sequence[int]) -> list[list[
     count, me = len(view.blocks), view.cluster.host.me
     stride = math.ceil(count / (len(ranks) * tournament.MOST_SEARCHERS))
     searched = [min(view.opened[node].trials, default=math.inf) for node in view.blocks]
-    order = sorted(
-        range(count), key=lambda block: (searched[block], view.blocks[block] == me, block % stride)
-    )
+    slow = stragglers.slowest(view)
+    is_last = [node == me or node.address in slow for node in view.blocks]
+    order = sorted(range(count), key=lambda block: (searched[block], is_last[block], block % stride))
     chosen: dict[Member, int] = {}
     busy, spared = Counter[str](), stand_ins.busy_nodes(view)
     able = [Searcher(view.blocks[block], block) for block in order]
