@@ -12,8 +12,8 @@ from tests.simulation.test_loading import requests
 from tests.simulation.world import World
 
 
-def slow_holder(world):
-    slow = followers(world)[0]
+def slow_holder(world, slow=None):
+    slow = slow or followers(world)[0]
     world.input_holders = [[slow.machine]] * inputs.FILE_COUNT
     world.leader.node._election.leader._members.set_slow({slow.machine: 0.2})
     return slow
@@ -72,3 +72,13 @@ def test_a_lender_that_takes_no_notes(plant):
     plant(Reader, "lend")(lambda lend, reader, source, _: lend(reader, source, Notes()))
     with pytest.raises(AssertionError, match="unseen"):
         play(rewrite_a_lent_file, World(0, 5))
+
+
+def test_borrowers_are_on_different_machines():
+    async def story(world):
+        slow_holder(world, world.leader)
+        seen = requests(world, "BorrowFile")
+        await finished(world, await users.submit(world, exchanges=2))
+        assert len({each.callee.machine for each in seen}) == inputs.FILE_COUNT
+
+    play(story, World(0, inputs.FILE_COUNT + 1, 2))

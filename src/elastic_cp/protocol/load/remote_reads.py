@@ -11,7 +11,7 @@ from pathlib import PurePath
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core import placement, stored_format
 from elastic_cp.protocol.core.peers import ask
 from elastic_cp.protocol.core.ports import Member, Refused
 from elastic_cp.protocol.core.records import Source, Upload
@@ -39,7 +39,7 @@ class Borrowing:
         self._view, self._is_slow = view, view.cluster.members.is_slow
         quick = [
             node
-            for node in view.workers
+            for node in placement.spread(view.unburdened)
             if not self._is_slow(node) and node.machine not in view.blind.lagging
         ]
         self._bytes = Counter(dict.fromkeys(quick if is_allowed else (), 0))

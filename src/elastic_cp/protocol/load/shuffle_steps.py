@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -262,7 +263,7 @@ async def _complete(
 def _queues(
     view: View, pieces: Sequence[tuple[Source, int]], work: Sequence[Owed], borrowing: Borrowing
 ) -> Mapping[Member, list[deque[Owed]]]:
-    """One queue for each set of readers. A node first takes from those that not all nodes share."""
+    """One queue for each set of readers. A node first takes from those that the fewest nodes share."""
     queues: dict[Sequence[Member] | None, deque[Owed]] = defaultdict(deque)
     queue_by_path: dict[str, deque[Owed]] = {}
     for each in sorted(work, key=lambda each: (-len(each.blocks), hash(each.blocks))):
@@ -276,7 +277,7 @@ def _queues(
             queue_by_path[source.name] = queues[None if able is view.workers else tuple(able)]
         queue_by_path[source.name].append(each)
     queues_of = defaultdict(list)
-    for key, queue in sorted(queues.items(), key=lambda item: item[0] is None):
+    for key, queue in sorted(queues.items(), key=lambda item: len(item[0]) if item[0] else math.inf):
         for node in key or view.workers:
             queues_of[node].append(queue)
     return queues_of
