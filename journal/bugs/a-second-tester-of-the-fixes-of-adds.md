@@ -1,4 +1,4 @@
-# Five more holes in the fixes of adds
+# Six more holes in the fixes of adds
 
 **Found** by a model-run tester of `384058af`. None needs a fault. Fixes of this round caused the first three: `94699a4e` is right there.
 
@@ -9,6 +9,7 @@
 | With `--equal-rows-are-usual`, sorted rows that were dealt in turns to two files were refused as copies. | Dealt files agree in half of their rows only on average. With 18 distinct rows a day, one of 56 days passed 80%. | Their other counts differ by one. A distinct row that agrees now gives a point, one that differs by one takes four, and a copy needs 15. By calculation two dealt files reach that on at most one day in 32,768. A copy of stored rows that is exact needs no points. |
 | With that option, an export ended at 18:00 and the next began at that day's midnight: 11,049 rows for 9,000. | The 80% were of the new file's day alone. | They are of the smaller side: the other file of the add, or the dataset's rows of that day. |
 | A keyed dataset of `94699a4e` lost its rows without a time in a second refill: 5,530 for 5,600. | That release noted no day for them. The first refill noted its own last day, though the stored rows kept theirs. | With a key the day stays unknown, so every refill reads those rows. |
+| Such a dataset without a key lost them if it was refilled in parts: 830 rows for 840. | A tile knows only its first and last file. Once two files were back, it seemed to have those between. | Which files lack those rows is noted when the drop is taken back. They get the last dropped day. |
 
 **Rejected.**
 - Letting a file that repeats a hidden one inherit the doubt would spare overlapping exports the question. But if the hidden file came back, its name would end the doubt, while the late file still held its rows.
@@ -23,5 +24,6 @@
 - Two files of one add can double a day with under 15 distinct rows. A part of a stored day can come again unasked if the dataset has other feeds' rows of it too, or if the rows have dates and no times.
 - Rows that were dealt to five or more files can be refused if those come in separate adds. `--allow-overlap` passes them.
 
-**Tests.** In `tests/cli/test_known_files.py`, those with `take_over`, `made_it_larger`, `two_dealt` and `begin_before` in their names; and `test_rows_without_a_time_come_back_once` in `tests/upgrade/test_mistyped_drop.py`. Each failed before its fix.
+**Tests.** In `tests/cli/test_known_files.py`, those with `take_over`, `made_it_larger`, `two_dealt` and `begin_before` in their names; and those with `without_a_time` in `tests/upgrade/test_mistyped_drop.py`. Each failed before its fix.
 The test of a second correction under a fixed name now expects the refusal, and then the same counts under a new name.
+Afterwards 40 of the testers' random stories across an upgrade had no wrong total. Two ended early, since `unload` refused a week whose file had been edited and not yet added again.

@@ -63,3 +63,27 @@ def test_rows_without_a_time_come_back_once(release, tmp_path, key, drops):
                 assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == 420
         finally:
             cluster.down()
+
+
+@pytest.mark.parametrize("release", ["94699a4e"], indirect=True)
+def test_rows_without_a_time_come_back_though_their_neighbours_did_first(release, tmp_path):
+    home, folder = tmp_path / "cluster", tmp_path / "taps"
+    release.run("cluster", "up", home, "--nodes", 2)
+    try:
+        for number in (0, 1, 2, 7):
+            timeless = changed(taps(number, 10, "no time"), time=lambda _: None)
+            write(folder / f"{number}.parquet", taps(number) + timeless)
+            words = "--modes", ",".join(STORED), "--no-key", "--drop-incomplete", "--cluster", home
+            release.run("dataset", "add", "taps", folder, *words)
+    finally:
+        release.run("cluster", "down", home)
+    with Cluster.up(home, 2) as cluster:
+        try:
+            (dataset := cluster.dataset("taps")).drop(day(7))
+            dataset.add([folder / "0.parquet", folder / "2.parquet"], refill=day(0))
+            dataset.add(folder)
+            assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == 840
+            dataset.drop(day(7))
+            assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == 210
+        finally:
+            cluster.down()

@@ -51,8 +51,11 @@ def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple
     """The same objects unless that day was dropped."""
     if not (first and dataset.before and first < dataset.before):
         return dataset, notes
-    end = day_of(dataset.before)
-    added = (replace(own, lacks_before=max(own.lacks_before or end, end)) for own in notes.added)
+    end, has_key = day_of(dataset.before), dataset.schema and dataset.schema.key
+    added = [replace(own, lacks_before=max(own.lacks_before or end, end)) for own in notes.added]
+    for at, own in enumerate(added):  # Once some files are back, their tiles may seem to have the others too.
+        if own.undated_day is None and not has_key and _may_lack_undated(dataset, at, own, day_of(first)):
+            added[at] = replace(own, undated_day=end - 1)
     return replace(dataset, before=first), replace(notes, added=tuple(added))
 
 
