@@ -39,9 +39,19 @@ None of this shows on 32 cores, which are busy throughout. `benchmarks/refresh.p
 
 The ratio of the medians is 0.94, which is within the noise, and the target was 0.75. The add's processor time is spread over loops that earlier work has tuned: of a small refresh's samples, taking rows in had 23%, decompressing 11%, splitting 12% and making tiles 6%. Only the corrections stood out, with 18%.
 
+## At full size, it was not quicker
+
+Two clusters of 512 nodes ran side by side, three refreshes each. `72b118c1` took 31.6, 27.4 and 30.8 s, and `94699a4e` took 24.7, 26.1 and 27.8. The week was written at 14.1, 12.1 and 14.5 s, against 9.8, 10.5 and 12.8. The aim was 6.
+
+- **One machine ran at about a third of its speed.** The old code had left it out before all three runs. The new code kept it for two, and it ended their shuffles at 10.0 and 7.5 s, when nine nodes in ten had ended at 5.3 and 4.7.
+- **In the third run, one machine borrowed all of that machine's files**, and only after it had read its own. It ended at 11.8 s and the others at 6.7. The old code has that flaw too. Now the borrowers lie on as many machines as they can, and fetch first (`395d1fc4`). A simulated test shows the first half of that. Neither half has been timed.
+- **Some parts were quicker.** In one pair of runs, a machine sent about 140 MB in the shuffle and not 260, and the median node wrote its range in 0.55 s and not 0.90. The median node's shuffle gained little, because it is bound by the processor.
+- **From the last write to the opening still takes 0.9 s**, against 1.1 to 1.9. Of that, 0.3 to 0.5 s pass until the leader has the sum of the answers, 0.15 to 0.3 go to the notes and the ledger, and 0.2 to 0.3 to planning and `Prepare`.
+- **The time before the first read is unchanged**, at 1.5 to 2.3 s.
+
 ## How it was tested
 
-About 420 seeds of the simulator changed and fitted datasets under faults, 260 of them with refreshes, and broke no promise. Totals equalled the generator's on 48 real nodes of one host, whose answers are added up along the tree. They did too on five stand-in machines of eight nodes with TLS, also when a node was killed in the shuffle. The small files' late saves showed [an older race](bugs/a-new-file-was-missing-on-its-own-node.md).
+About 580 seeds of the simulator changed and fitted datasets under faults, 420 of them with refreshes, and broke no promise. Totals equalled the generator's on 48 real nodes of one host, whose answers are added up along the tree. They did too on five stand-in machines of eight nodes with TLS, also when a node was killed in the shuffle. The small files' late saves showed [an older race](bugs/a-new-file-was-missing-on-its-own-node.md).
 
 ## Options not taken
 
