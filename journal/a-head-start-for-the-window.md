@@ -49,7 +49,9 @@ One machine lost 45% of its cores to its host, which is near the bound at which 
 | 5.3 s and 2.9 s | The guess was right, and nine tenths of the blocks were open when they were asked for. But the last writer was also the last to open, 3.3 and 1.7 s after its write. The labels then took 0.8 and 0.5 s, and the warm check waited 0.4 and 0.1 s for the two slowest machines. |
 | 4.9 s | With a machine left out, the add keeps the dataset's 508 ranges, and the fit cuts 500 blocks. So there was no head start, nearly every file lay in two blocks, and their stored sums did not serve. The median opening took 1.2 s. |
 
-Searchers are now chosen last among nodes that have been slow, which has not run at full size. The rest is open. A machine at half the speed needs a smaller range. Reading the old weeks early for another cut might gain 0.5 s, but it would add remote reads to the shuffle, and we could not measure that.
+Two changes followed, and neither has been timed. Nodes that have been slow are the last to be chosen as searchers. And a refresh that lacks up to a 32nd of its nodes keeps the dataset's ranges in its fit, if every host has four nodes or more. Each range without a home goes to another machine, where nine blocks then share eight cores. That keeps the head start, the stored sums, and last week's private rows. Hosts of fewer nodes still cut anew, and get no head start.
+
+**The verdict on that machine is open.** It passed its trials during the first add, and was named slow, at 37%, only in the second refresh. The next job did leave it out. Its passes took 2.2 to 3.3 times the median's all along, so a trial of a quarter of a second flatters a machine whose host is busy. Among 64 machines it would pay to leave out any at half the speed. We did not move the bound, since we could not measure how often sound machines would then be left out.
 
 ## What failed, and what was not tried
 

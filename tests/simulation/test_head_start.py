@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.changes import head_start
 from elastic_cp.protocol.core.ports import Refused
 from elastic_cp.protocol.epochs import allocation
-from elastic_cp.protocol.load import opener
+from elastic_cp.protocol.load import grid_choice, opener
 from tests.simulation import users
 from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, followers, request
@@ -36,8 +36,8 @@ def openings(plant):
     return counts
 
 
-def play(story, feed=1):
-    world = World(0, MACHINES)
+def play(story, feed=1, world=None):
+    world = world or World(0, MACHINES)
     world.limits.append((allocation, "ROWS_PER_SMALLEST_BLOCK", 1))
     taps = Taps(world, feed)
 
@@ -124,3 +124,27 @@ def test_an_opening_that_fails_costs_no_epoch(openings, plant):
         assert openings["asked"] == MACHINES
 
     play(story)
+
+
+@pytest.mark.parametrize("is_slow", [False, True], ids=["down", "slow"])
+def test_without_one_machine_the_fit_keeps_the_ranges_and_the_head_start(openings, is_slow):
+    world = World(0, 4, 2)
+    world.limits += [(grid_choice, "MOST_DOUBLED", 1 / 4), (grid_choice, "LEAST_SHARING_NODES", 2)]
+
+    async def story(world, taps):
+        places = [own for own in world.places if own.machine == world.places[-1].machine]
+        assert world.leader not in places
+        if is_slow:
+            world.leader.node._election.leader._members.set_slow({places[0].machine: 0.3})
+        for place in () if is_slow else places:
+            place.kill()
+        await asyncio.sleep(0 if is_slow else 10)
+        world.watchers.append(lambda seen: request("Work")(seen) and machines.update([seen.place.machine]))
+        record = await refreshed(world, taps)
+        assert (record.layout.grid.blocks, openings["ahead"], openings["asked"]) == (8, 8, 0)
+        assert record.epoch == 1 and max(machines.values()) == 3 and places[0].machine not in machines
+        for place in () if is_slow else places:
+            place.start()
+
+    machines = Counter()
+    play(story, world=world)

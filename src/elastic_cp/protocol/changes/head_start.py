@@ -31,7 +31,7 @@ from elastic_cp.protocol.epochs.allocation import block_count
 from elastic_cp.protocol.epochs.handouts import received
 from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.epochs.view import Stall, View
-from elastic_cp.protocol.load import open_steps
+from elastic_cp.protocol.load import grid_choice, open_steps
 from elastic_cp.protocol.load.messages import Prepare
 from elastic_cp.protocol.load.opener import Known, OpenWindow, files_of, open_block, open_file
 from elastic_cp.protocol.storage.messages import Located
@@ -79,6 +79,7 @@ async def give(view: View, changing: Changing, fit: Spec) -> None:
         )
         fit, count = replace(fit, options=options), len(view.blocks)
         most = min(len(view.unburdened), len(ranges.all_homes(view)))
+        most = count if grid_choice.shares_cores(view, count) else most
         wanted = math.prod(fit.grid) if fit.grid else block_count(view.writer.record, most, dataset.rows)
         if (mode := open_steps.long_mode_of(inputs, fit)) is None or wanted != count:
             return

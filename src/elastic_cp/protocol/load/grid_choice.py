@@ -42,6 +42,8 @@ FAR_WEIGHT = 1.5
 """What it adds to have a block's tiles sent from other machines, beside the repair of the lost copies."""
 HOMES_AT_HAND = 2 / 3
 """With this share of the workers, a change cuts the ranges for all. Another cut would displace every file."""
+MOST_DOUBLED, LEAST_SHARING_NODES = 1 / 32, 4
+"""The share of a refresh's ranges that may be second blocks, and the nodes whose cores each then shares."""
 
 
 def resume(view: View, inputs: Inputs) -> Grid | None:
@@ -249,6 +251,11 @@ def place_ranges(
     homes, drafted = len(ranges.all_homes(view)), shuffle_steps.drafted(view)
     most = min(len(takers), homes)
     count = _block_count(view, most, rows)
+    if spec.add and set(view.blocks) <= set(takers) and shares_cores(view, len(view.blocks)):
+        kept = len(view.blocks)  # By the refresh's add.
+        if _block_count(view, kept, rows) == kept and not block_placement.has_no_room(view, kept):
+            block_placement.note_cut(view, workers, kept)
+            return range_grid(len(schema.modes), long_mode, kept)
     if spec.change:
         if spec.inputs:
             extent.require_room(spec.change, files, lost_files)
@@ -262,13 +269,26 @@ def place_ranges(
     block_placement.note_cut(view, workers, grid.blocks)
     held = {block: list(nodes) for block, nodes in drafted[grid].items()}
     if spec.change:
-        view.blocks = ranges.writers(view, workers, grid.blocks, held)
+        apart = shares_cores(view, grid.blocks)
+        view.blocks = ranges.writers(view, takers if apart else workers, grid.blocks, held, apart=apart)
     else:
         takers = takers if grid.blocks <= len(takers) else workers
         view.blocks = placement.place_blocks(
             grid.blocks, takers, held, ranges.holders(view, files, grid.blocks)
         )
     return grid
+
+
+def shares_cores(view: View, count: int) -> bool:
+    """Whether a refresh that lacks a few nodes can keep so many ranges, with one more on some hosts.
+
+    That slows their passes a little. Another cut would lose the head start, and the files' stored sums.
+    """
+    if not ((spec := view.writer.record.spec) and spec.add) or spec.grid:
+        return False
+    hosts = Counter(node.host for node in view.unburdened)
+    is_few = 0 < count - hosts.total() <= min(MOST_DOUBLED * count, len(hosts))
+    return is_few and min(hosts.values()) >= LEAST_SHARING_NODES
 
 
 def _block_count(view: View, workers: int, rows: int, *, spread_out: bool = False) -> int:

@@ -115,11 +115,17 @@ def homes_of(view: View, count: int) -> list[Member]:
 
 
 def writers(
-    view: View, nodes: Sequence[Member], count: int, held: Mapping[int, Iterable[Member]]
+    view: View,
+    nodes: Sequence[Member],
+    count: int,
+    held: Mapping[int, Iterable[Member]],
+    *,
+    apart: bool = False,
 ) -> list[Member]:
     """Each range's node in a change: one that has `held` it in an earlier epoch, or else its home.
 
     The others go to the least busy workers, and if possible to one that keeps the copies of their home.
+    With `apart` they go to as many machines instead.
     """
     home_of, workers = homes_of(view, count), set(nodes)
     placed = {index: node for index in range(count) for node in held.get(index, ()) if node in workers}
@@ -131,12 +137,13 @@ def writers(
     homeless = [index for index in range(count) if index not in placed]
     mates = placement.replica_holders(view.cluster.members.known()) if homeless else {}
     able, spread = set(placement.unburdened(nodes, view.cluster.host.me)), placement.spread(nodes)
+    spread = spread[::-1] if apart else spread  # The first machines and nodes tend to have other duties.
     by_load = sorted((load[node], node not in able, at, node) for at, node in enumerate(spread))
     for index in homeless:
         while by_load[0][0] < load[idlest := by_load[0][-1]]:
             heapq.heapreplace(by_load, (load[idlest], *by_load[0][1:]))
         near = (node for node in mates[home_of[index].id][:2] if node in able and load[node] == load[idlest])
-        placed[index] = node = next(near, idlest)
+        placed[index] = node = idlest if apart else next(near, idlest)
         load[node] += 1
     return [placed[index] for index in range(count)]
 
