@@ -46,7 +46,7 @@ Two clusters of 512 nodes ran side by side, three refreshes each. `72b118c1` too
 - **One machine ran at about a third of its speed.** The old code had left it out before all three runs. The new code kept it for two, and it ended their shuffles at 10.0 and 7.5 s, when nine nodes in ten had ended at 5.3 and 4.7.
 - **In the third run, one machine borrowed all of that machine's files**, and only after it had read its own. It ended at 11.8 s and the others at 6.7. The old code has that flaw too. Now the borrowers lie on as many machines as they can, and fetch first (`395d1fc4`). A simulated test shows the first half of that. Neither half has been timed.
 - **Some parts were quicker.** In one pair of runs, a machine sent about 140 MB in the shuffle and not 260, and the median node wrote its range in 0.55 s and not 0.90. The median node's shuffle gained little, because it is bound by the processor.
-- **From the last write to the opening still takes 0.9 s**, against 1.1 to 1.9. Of that, 0.3 to 0.5 s pass until the leader has the sum of the answers, 0.15 to 0.3 go to the notes and the ledger, and 0.2 to 0.3 to planning and `Prepare`.
+- **From the last write to the opening still takes 0.9 s**, against 1.0 to 1.2. Of that, 0.3 to 0.5 s pass until the leader has the sum of the answers, 0.15 to 0.3 go to the notes and the ledger, and 0.2 to 0.3 to planning and `Prepare`.
 - **The time before the first read is unchanged**, at 1.5 to 2.3 s.
 
 ## How it was tested
