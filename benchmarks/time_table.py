@@ -23,7 +23,7 @@ from machine_use import Use
 STAGES = {
     "Read and shuffle": ["Shuffle"],
     "Write the week": ["Rewrite"],
-    "Open the window": ["OpenWindow", "OpenCells"],
+    "Open the window": ["open ahead", "OpenWindow", "OpenCells"],
     "Labels and blocks": ["Build"],
     "Save labels and sums": ["SaveDictionaries", "SaveSums"],
     "Search or warm check": ["RunTrial", "Continue"],

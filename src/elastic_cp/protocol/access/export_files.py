@@ -37,7 +37,8 @@ from elastic_cp.protocol.jobs.edits import HoldVersion, ReleaseVersion, kept_ver
 from elastic_cp.protocol.nodes.roll_call import RollCall
 from elastic_cp.protocol.storage.inventory import Inventory
 
-SHARDS_AT_ONCE = 128
+SHARDS_AT_ONCE, SHARDS_IN_MEMORY = 128, 256
+"""Shards that share a link arrive together, so the next ones must be on their way while those are written."""
 LAST_SHARE, LEAST_LATE_S = 1 / 4, 0.25
 
 
@@ -204,6 +205,7 @@ class _Rendering:
         """One try for each shard at each of its holders. The short modes do not queue behind the long one."""
         parts = self._parts
         turns = {is_long: asyncio.Semaphore(SHARDS_AT_ONCE) for is_long in (False, True)}
+        rooms = {is_long: asyncio.Semaphore(SHARDS_IN_MEMORY) for is_long in (False, True)}
         alone: dict[Member, asyncio.Lock] = defaultdict(asyncio.Lock)
         held = {shard: list(inventory.of(parts.shards.name(shard))) for shard in sorted(self._left)}
         long = filter(parts.is_long, held)
@@ -231,9 +233,11 @@ class _Rendering:
                     given[holder] += 1
                 holders.remove(holder)
                 own_turn = alone[holder] if parts.is_cut_for_memory(shard) else contextlib.nullcontext()
-                async with own_turn, turns[parts.is_long(shard)]:
-                    labels = self._destination.labels.get(shard)
-                    if (files := await parts.fetch(shard, holder, inventory, roll_call, labels)) is not None:
+                async with own_turn, rooms[parts.is_long(shard)]:
+                    async with turns[parts.is_long(shard)]:
+                        labels = self._destination.labels.get(shard)
+                        files = await parts.fetch(shard, holder, inventory, roll_call, labels)
+                    if files is not None:
                         async with writing:
                             await self._write(shard, files)
 
