@@ -10,8 +10,8 @@ The 0.9 to 1.9 s after the last node had rendered are no work of the command's. 
 
 | Labels | Bytes |
 |---|---|
-| Plain, with zstd 1 (before) | 8.96 |
-| **`DELTA_LENGTH_BYTE_ARRAY`** (kept) | **8.06** |
+| **Plain, with zstd 1** (kept) | **8.96** |
+| `DELTA_LENGTH_BYTE_ARRAY`, which [fastparquet cannot read](bugs/the-export-kept-every-file-in-memory.md) | 8.06 |
 | `DELTA_BYTE_ARRAY` | 8.46 |
 | Plain, with zstd 3 to 9 | 9.7 to 9.9 |
 | Their entropy | 8 |

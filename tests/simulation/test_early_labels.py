@@ -100,6 +100,15 @@ def test_every_private_file_is_made_with_them():
     assert fetched_early(0, lambda *_: asyncio.sleep(0)) == (BLOCKS, BLOCKS)
 
 
+def test_no_answer_stays_in_memory_for_its_count_of_members(monkeypatch):
+    """An array of an answer is a view, which would keep the whole file."""
+    made, make = [], export_files.Parts
+    monkeypatch.setattr(export_files, "Parts", lambda *given: made.append(make(*given)) or made[-1])
+    fetched_early(0, lambda *_: asyncio.sleep(0))
+    tallies = [tally for parts in made for own in parts._tallies.values() for tally in own]
+    assert tallies and all(tally.flags.owndata for tally in tallies)
+
+
 @pytest.mark.parametrize("options", [{"room": 0}, {"omit": ["rider"]}])
 def test_none_is_fetched_without_room_or_for_an_omitted_mode(options):
     assert fetched_early(0, lambda *_: asyncio.sleep(0), **options) == (0, 0)

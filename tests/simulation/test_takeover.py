@@ -87,7 +87,11 @@ def test_a_silent_leader_is_replaced_within_the_stated_time(machines, nodes, los
     play(story, World(seed, machines, nodes, width=4 if machines == 16 else None))
 
 
-def test_a_node_that_is_paused_just_before_a_takeover_is_not_waited_for_a_whole_patience():
+@pytest.mark.parametrize(
+    "before_s",
+    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="it is given up after 4.5 s"))],
+)
+def test_a_node_that_is_paused_just_before_a_takeover_is_not_waited_for_a_whole_patience(before_s):
     """Only a node of its own machine misses it, and the new leader has never heard it."""
 
     async def story(world):
@@ -95,11 +99,11 @@ def test_a_node_that_is_paused_just_before_a_takeover_is_not_waited_for_a_whole_
         await asyncio.sleep(5)
         old = world.leader
         resume = (paused := followers(world)[-1]).pause()
-        await asyncio.sleep(2)
+        await asyncio.sleep(before_s)
         old.kill()
         began = world.now
         await users.until(world, lambda: paused.id in world.roster.absent)
-        assert world.now - began < 4
+        assert world.now - began < 3.75
         old.start()
         resume()
 

@@ -48,3 +48,9 @@ def test_regrouping_makes_a_sparse_factor_smaller():
         for each in (False, True)
     )
     assert regrouped < 0.8 * plain
+
+
+def test_text_labels_have_the_encoding_that_every_reader_knows():
+    labels = Labels.from_arrow(pa.array(["north", "south"]))
+    data = factor_files.render(labels, "string", np.ones((2, 1), np.float32), np.ones(1), (0,), regroup=True)
+    assert {*pq.read_metadata(pa.BufferReader(data)).row_group(0).column(0).encodings} <= {"PLAIN", "RLE"}

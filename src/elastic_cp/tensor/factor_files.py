@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.sparse_rows import SparseRows
-from elastic_cp.tensor.arrays import as_numpy, is_text, sorted_distinct
+from elastic_cp.tensor.arrays import as_numpy, sorted_distinct
 from elastic_cp.tensor.days.calendar import (
     DAYS_A_WEEK,
     UNREAD_DATES,
@@ -179,9 +179,7 @@ def render(
         + [pa.field(name, pa.float32(), nullable=False) for name in names]
     )
     kind = schema.field(LABEL).type
-    encoding = {LABEL: "DELTA_LENGTH_BYTE_ARRAY"} if is_text(kind) else None
-    if labels.text is None and pa.types.is_integer(kind):
-        encoding = {LABEL: "DELTA_BINARY_PACKED"}
+    ascends = regroup and labels.text is None and pa.types.is_integer(kind)
     sink = pa.BufferOutputStream()
     with pq.ParquetWriter(
         sink,
@@ -190,7 +188,7 @@ def render(
         use_dictionary=False,
         write_statistics=False,
         max_rows_per_page=GROUP_ROWS,
-        column_encoding=encoding if regroup else None,
+        column_encoding={LABEL: "DELTA_BINARY_PACKED"} if ascends else None,
     ) as out:
         starts = range(0, len(rows), GROUP_ROWS)
         groups: Iterable[Array | SparseRows] = (

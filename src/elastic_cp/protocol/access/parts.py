@@ -112,7 +112,7 @@ class Parts:
             return None
         if rendered is None:
             return None
-        self._tallies[shard] = rendered.tallies
+        self._tallies[shard] = [own.copy() for own in rendered.tallies]  # A view keeps the whole answer.
         files = {path: filled(rest, rendered.gaps, chunks) for path, rest in rendered.files.items()}
         found = {column.path: files.get(column.path) for column in modes.values()}
         return {path: data for path, data in found.items() if data is None or len(data[0])}
