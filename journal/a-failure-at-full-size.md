@@ -36,6 +36,43 @@ A failure before the first step, or a slow machine, also had all nodes wait for 
 
 So about 9 s are left, and the wait for second copies, if the failures leave any file with one. That wait stays, since a dataset is worth more than a fit's seconds.
 
+## Eight failures again: one slow holder
+
+At 72b118c1 eight failures took a cold fit from 24.8 s to 55.4, in one run. The estimate above had missed the largest part.
+
+| Seconds of the job | For |
+|---|---|
+| 8.3 to 11.2 | One lost node. Another 70 blocks were refitted with its own. All lay on nine machines and had not begun their second pass, so we take it that a step had not reached their group. |
+| 12.5 to 15.6 | The takeover, and the new leader's wait for the paused node |
+| To 19.0 | Three epochs, since a machine's nodes are given up one by one. Then the lost blocks begin to open. |
+| To 22.9 | The wait for second copies |
+| **To 39.7** | **Opening 16 blocks. Fourteen took 1.4 s at most, and two took 15 and 17 s.** The other workers trained on, but could not end without them. |
+| To 47.0 | Building and refitting 42 blocks, and the last passes |
+
+The job ran again within 40 ms of the paused node's return. That was chance, and our first, wrong guess.
+
+The two blocks were opened on a machine that had none of their files. Two neighbours, likewise away from their files, took a second. One machine that, by the blocks' numbers, should be among the holders had half its cores taken by its host, and sent about 90 MB/s for the repair all that while. A node had one fixed order of holders, so it asked the same one for every part, and turned to the next only after a silence or 120 s. The trace does not name the holder that was asked, so this cause is inferred.
+
+| Option | |
+|---|---|
+| Ask a second holder after a short wait | Needs a time that suits every link, and doubles the bytes on a slow one |
+| Hold the repair back | Leaves the dataset short of copies for longer, and does nothing for a holder that is slow by itself |
+| **Ask the holder that owes this node the fewest parts** | No time to choose, and no more bytes. A node connects to all holders, where it had used one. |
+
+In the simulator a slow holder now gets 6 of 104 requests, where it got all. Each stage of an opening still waits for one slow answer, so we expect about 3 s in the place of 17. **That has not been run at full size,** and would still leave about 16 s, against a target of 10.
+
+## One machine, lost in a refresh's shuffle
+
+It cost about 8 s at 72b118c1, in one run. We changed nothing.
+
+| Seconds | For |
+|---|---|
+| 1.5 | Two epochs, and listing the input again |
+| 3.5 | Reading the lost machine's share again, and sending the lost ranges' rows again |
+| About 2 | A longer opening: 3.7 s after the commit, where a clean refresh needs 1.5 |
+
+The add keeps its 508 ranges, but the fit takes 500 blocks, one for each worker that is left. So the head start is dropped, and most blocks straddle two nodes' files. A fit that kept the add's ranges would spare that, and give eight nodes a second block.
+
 ## A slow machine
 
 A job had left a slow machine as soon as it was named, or among 500 nodes after 2.3 s, however near its end it was. Now the controller's residual foretells the passes that are left, and the job moves only if the machine would hold those up for longer than a move takes. A forecast can be wrong, so it also moves once the machine has cost three moves.
@@ -58,4 +95,4 @@ Eight machines of 0.45 of a core fitted 101 million nonzeros. Times are from the
 
 No move can be shown never to lengthen a job: the machine may recover just after it, and no program knows that. The worst that a move then costs is its own 1.5 to 2.5 s. The rule for a fit near its end ran only in the simulator.
 
-**Tests.** `tests/simulation/test_frequent_kills.py`.
+**Tests.** `tests/simulation/test_frequent_kills.py` and `test_slow_holders.py`.

@@ -8,6 +8,7 @@ greeting. Holders are asked one by one. The next is asked beside one that is sil
 import asyncio
 import contextlib
 import zlib
+from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 
 from elastic_cp.model.block import Array
@@ -43,9 +44,12 @@ class Fetch:
             if address not in addresses:
                 doubted.set()
 
-    async def run(self, *, insist: bool, zone: str = "") -> Array:
-        """Holders in the `zone` are asked before those beyond it."""
-        file, me = self._file, self._me
+    async def run(self, *, insist: bool, zone: str = "", awaited: Counter[str] | None = None) -> Array:
+        """Holders in the `zone` are asked before those beyond it.
+
+        Fetches that share `awaited` go first to the holder that owes them least, so a slow one gets few.
+        """
+        file, me, owed = self._file, self._me, Counter[str]() if awaited is None else awaited
         # Many nodes may want one file at once, so each has its own order of the holders.
         near = {address for address, its in zip(file.addresses, file.zones, strict=False) if its == zone}
         order = sorted(
@@ -54,10 +58,15 @@ class Fetch:
                 each != me,
                 each in file.last,
                 each not in near,
+                owed[each],
                 zlib.crc32((each + me).encode()),
             ),
         )
-        data = await self._in_turn(order) if order else None
+        owed.update(order[:1])
+        try:
+            data = await self._in_turn(order) if order else None
+        finally:
+            owed.subtract(order[:1])
         if data is None and insist:
             # On all at once, since the end that is cut off from more machines gets the blame.
             pressed = [self._ask(each, self._peers.press, asyncio.Event()) for each in self._cut_off]

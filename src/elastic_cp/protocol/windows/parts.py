@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import weakref
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
 from functools import partial
 
@@ -75,7 +76,7 @@ class Parts:
     def __init__(self, host: Host, peers: Peers, store: Store) -> None:
         self._host, self._peers, self._store = host, peers, store
         self._small = weakref.WeakValueDictionary[tuple[str, int], Array]()
-        self._repacking = asyncio.Lock()
+        self._repacking, self._awaited = asyncio.Lock(), Counter[str]()
         self.shared = SharedWindows(host)
         store.on_purge = self.shared.forget
 
@@ -204,7 +205,7 @@ class Parts:
             request = GetParts(file.name, file.checksum, tuple(spans))
             fetch = Fetch(self._peers, self._host.me.address, file, request, partial(self._match, spans))
             try:
-                data = await fetch.run(insist=True)
+                data = await fetch.run(insist=True, awaited=self._awaited)
             except Refused as error:
                 if len(spans) > 1:  # Each copy may be damaged in another one.
                     return [await self._read(located, own) for own in spans]
