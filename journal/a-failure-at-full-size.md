@@ -63,7 +63,7 @@ In the simulator a slow holder now gets 6 of 104 requests, where it got all. Eac
 
 ## One machine, lost in a refresh's shuffle
 
-It cost about 8 s at 72b118c1, in one run. We changed nothing.
+It cost about 8 s at 72b118c1, in one run.
 
 | Seconds | For |
 |---|---|
@@ -71,7 +71,9 @@ It cost about 8 s at 72b118c1, in one run. We changed nothing.
 | 3.5 | Reading the lost machine's share again, and sending the lost ranges' rows again |
 | About 2 | A longer opening: 3.7 s after the commit, where a clean refresh needs 1.5 |
 
-The add keeps its 508 ranges, but the fit takes 500 blocks, one for each worker that is left. So the head start is dropped, and most blocks straddle two nodes' files. A fit that kept the add's ranges would spare that, and give eight nodes a second block.
+The add kept its 508 ranges, but the fit took 500 blocks, so most blocks straddled two nodes' files. Since then [the fit keeps the add's ranges](a-head-start-for-the-window.md), and in the simulator it does so after such a loss too.
+
+**Open:** a job that has had a failure gets no head start, so it still opens every block after the commit. One condition in `head_start.give` decides that. We left it, since nothing tests a head start from writes that an earlier epoch began, a mistake there would be a wrong answer, and the gain is 2 s at most.
 
 ## A slow machine
 

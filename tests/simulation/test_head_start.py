@@ -148,3 +148,23 @@ def test_without_one_machine_the_fit_keeps_the_ranges_and_the_head_start(opening
 
     machines = Counter()
     play(story, world=world)
+
+
+def test_a_machine_that_is_lost_in_the_shuffle_leaves_the_fit_the_adds_ranges():
+    world = World(0, 4, 2)
+    world.limits += [(grid_choice, "MOST_DOUBLED", 1 / 4), (grid_choice, "LEAST_SHARING_NODES", 2)]
+
+    async def story(world, taps):
+        places = [own for own in world.places if own.machine == world.places[-1].machine]
+
+        async def lose_it():
+            await world.when(request("Shuffle"))
+            for place in places:
+                place.kill()
+
+        _, record = await asyncio.gather(lose_it(), refreshed(world, taps))
+        assert record.epoch > 1 and record.layout.grid.blocks == 8
+        for place in places:
+            place.start()
+
+    play(story, world=world)
