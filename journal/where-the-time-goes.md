@@ -251,3 +251,7 @@ The ratio of the medians is 0.67, from 0.77. Two of the six still lose time in o
 ## The fifth question
 
 Stages now overlap, a shuffle and an exchange go through each machine's own nodes, labels reach the client during training, and a failure keeps the survivors' work. One machine has no tunnels and no slow hosts, so it cannot show what those gain. What does the refresh take now, in turns with `94699a4e` on the same machines, and what is left? What does a lost machine cost in each phase? And does a tensor of Amazon's shape, which has been rehearsed with as many owners, fit in 4 GB a node?
+
+## The sixth question
+
+That run showed three faults of the new code that only the full size has: the client kept every file, one machine borrowed all of a slow one's input, and a refresh without one machine had no head start. With those mended, what is the ratio to `94699a4e`, and what do failures cost? And what is it on 500 machines of one core, which have no neighbours to add up with?
