@@ -72,7 +72,7 @@ class HeldDataset:
         threads = SimpleNamespace(compute=_at_once, quick=_at_once)
         self.host = SimpleNamespace(me=ME, disk=self, threads=threads, pools=None)
         self.threads, self.epoch, self.scope, self.silence_s = threads, EPOCH, Scope(), 3.0
-        self.by_id = {ME.id: ME}
+        self.by_id, self.workers = {ME.id: ME}, [ME]
         self.store = self.peers = self.cluster = self
         self.late, self.reading = LateSaves(), 0
         self.opened = SimpleNamespace(replica_holders=(), copies=2)
@@ -260,9 +260,9 @@ class HeldDataset:
             finds_copies=record.equal_rows_are_usual,
         )
         change = Change(dataset="taps", erases=erases, salt=record.salt)
-        names, _ = asyncio.run(write_steps.find_erased(self, record, plan, change))
-        names, tombstoned = ((), names) if tombstones else (names or cleared, ())
-        with mock.patch.multiple(write_pace, follow=_never, spread=lambda _, all: [(ME, own) for own in all]):
+        with mock.patch.multiple(write_pace, follow=_never, spread=_all_to_me):
+            names, _ = asyncio.run(write_steps.find_erased(self, record, plan, change))
+            names, tombstoned = ((), names) if tombstones else (names or cleared, ())
             files, lost, reply = asyncio.run(
                 write_steps.write(
                     self,
@@ -289,6 +289,10 @@ class HeldDataset:
         assert self.record.rows == rows + replies[0].rows_read - gone - dropped
         self.files = {file.name: self.files[file.name] for file in self.record.current_files()}
         return replies
+
+
+def _all_to_me(_, by_range):
+    return [write_pace.Share(ME, block, 0, files) for block, files in enumerate(by_range)]
 
 
 def _sent(request):
