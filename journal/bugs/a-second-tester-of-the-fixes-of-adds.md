@@ -27,3 +27,27 @@
 **Tests.** In `tests/cli/test_known_files.py`, those with `take_over`, `made_it_larger`, `two_dealt` and `begin_before` in their names; and those with `without_a_time` in `tests/upgrade/test_mistyped_drop.py`. Each failed before its fix.
 The test of a second correction under a fixed name now expects the refusal, and then the same counts under a new name.
 Afterwards 40 of the testers' random stories across an upgrade had no wrong total. Two ended early, since `unload` refused a week whose file had been edited and not yet added again.
+
+## Two of these fixes reopened silent errors
+
+**Found** by a model-run tester of `fd0a45b5`. Both were refused before `83b8c58c`, and wrong at `94699a4e`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With `--order added --reverts`, after an erasure, a Parquet file with 50 further corrections was skipped as known. | Its size no longer counted, and its rows were only tested for equality. | A Parquet file with more rows has grown, and is refused. |
+| With `--equal-rows-are-usual` and 18 distinct rows a day, an export repeated a stored day with one late tap: 6,001 rows for 3,001. | That one near miss took four of 17 points, and the copy was no longer exact. | Near misses count only if they go both ways, as those of dealt files do. Late taps go one way. A copy of stored rows then needs no points. |
+
+**Cost.** Two dealt files are refused more often, since a refusal that names `--allow-overlap` is better than a wrong total. These are the refused days of a million, from a numerical model of the rule with about 110 taps for each distinct row, and not from real adds:
+
+| Distinct rows a day | In one add: before | now | In two adds: before | now |
+|---|---|---|---|---|
+| 6 | 0 | 0 | 15,653 | 108,798 |
+| 12 | 0 | 0 | 261 | 3,145 |
+| 18 | 2 | 65 | 2 | 65 |
+| 30 | 2 | 2 | 2 | 2 |
+
+**What stays.**
+- By the code, a copied day with few distinct rows still passes if it has both gained and lost taps. With one of each, that is under 25 distinct rows.
+- Without hashes, a text file over 256 kB that has lost one short line can be refused, since its estimate of rows has not changed (2 of the tester's 30 files). Leaving it out lets the add pass. Judging text by its size alone was rejected: a second correction to shorter labels would be skipped in silence.
+
+**Tests.** In `tests/cli/test_known_files.py`, those with `one_late_tap` and `with_more_rows` failed before the fixes. The one with `one_short_line` is an expected failure.

@@ -384,3 +384,43 @@ def test_a_late_file_does_not_take_over_the_rows_of_a_hidden_name_unasked(add, d
     assert add(write(tmp_path / "taps-130000.csv", fixes + taps(1)), allow_overlap=True) == 50
     assert add(write(tmp_path / "taps-070000.csv", taps(0))) == 50
     assert add(write(tmp_path / "taps-140000.csv", taps(2) + taps(3))) == 50
+
+
+@pytest.mark.parametrize("together", [True, False])
+@pytest.mark.parametrize("gap", [1, -1])
+def test_one_late_tap_hides_no_copied_day(dataset, tmp_path, gap, together):
+    rows = [
+        {"station": f"S{at % 6}", "time": str(day(0)), "fare": f"F{at // 6}"}
+        for at in range(18)
+        for _ in range(20 + at)
+    ]
+    first = write(tmp_path / "a.csv", rows)
+    if not together:
+        dataset.add(first, **USUAL)
+    write(tmp_path / "b.csv", rows + rows[:1] if gap > 0 else rows[1:])
+    with pytest.raises(InputError, match=rf"b\.csv repeats {len(rows) - 20} rows of {day(0)} .*a\.csv"):
+        dataset.add(tmp_path, **USUAL)
+
+
+def test_a_parquet_file_with_more_rows_is_not_skipped_after_an_erasure(add, dataset, tmp_path):
+    write(path := tmp_path / "a.parquet", rows := taps(0))
+    write(tmp_path / "b.csv", changed(rows[:50], station=lambda _: "Depot"))
+    add(tmp_path, order="added", reverts=True)
+    dataset.erase({"card": ["nobody"]})
+    write(path, rows + voided(rows[:50]))
+    with pytest.raises(InputError, match="in a file with another name"):
+        add(tmp_path)
+    assert add(path.rename(tmp_path / "c.parquet")) == 50
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="a long text's estimate of rows misses a short line"
+)
+def test_a_long_text_is_known_without_one_short_line(add, dataset, tmp_path):
+    rows = changed(taps(0, 1000), station=lambda own: own * 60)
+    write(path := tmp_path / "a.csv", [*rows, rows[0] | {"card": "gone", "station": "S", "transaction": "t"}])
+    write(tmp_path / "b.csv", voided(rows[:50]))
+    add(tmp_path, order="added", reverts=True)
+    dataset.erase({"card": ["gone"]})
+    write(path, rows)
+    assert dataset.add(tmp_path).files_added == 0

@@ -3,7 +3,8 @@
 That a new row equals a stored one then tells nothing. But a copy also has each row exactly as often as the
 original, and either may lie in several files. Between independent files, that holds for at most 37% of the
 rows. A writer that deals its rows out in turns gives files the same counts, or ones that differ by one. So
-such near misses speak against a copy, and two files of one add are compared only in rows that no third has.
+such near misses speak against a copy if they go both ways, which late taps do not. And two files of one add
+are compared only in rows that no third has.
 """
 
 from collections import Counter
@@ -25,10 +26,12 @@ OF_THE_ADD = -3
 """Less a new file's first piece, it stands for that file in the place of the other."""
 COPIED_SHARE, FEWEST_ROWS = 0.8, 50
 
-SAME, NEAR, LEAD = range(3)
-"""Measures: rows that both files have equally often; or nearly so; and the points of their distinct rows."""
-POINTS, LEAST_LEAD = {SAME: 1, NEAR: -4}, 15
-"""Two dealt files have such a lead on at most one day in 32,768."""
+SAME, FEWER, MORE = GAPS = 0, -1, 1
+"""Measures: the rows that the new file has as often as the other, once less, or once more."""
+DISTINCT = 3
+"""Added to a measure, it counts equal rows once."""
+MISS_POINTS, LEAST_LEAD = 4, 15
+"""A distinct row that agrees gives a point. Two dealt files seldom have such a lead."""
 
 Count = tuple[int, int, int, int, int]
 """A new file's first piece, another file, a day, a measure, and its amount."""
@@ -75,14 +78,14 @@ class Copies:
         self._add(joined := new.together(), ANY)
         for ours in (new, joined) if len(stored.rows) else ():
             marks, all_marks = ours.marks[order := np.argsort(ours.marks)], stored.together().marks
-            for gap, measure in (0, SAME), (-1, NEAR), (1, NEAR):
-                self._add(ours.only(is_among(ours.marks, all_marks + gap)), TOGETHER, measure)
+            for gap in GAPS:
+                self._add(ours.only(is_among(ours.marks, all_marks + gap)), TOGETHER, gap)
                 same = stored.only(is_among(stored.marks + gap, marks))
-                self._add(ours.only(order[marks.searchsorted(same.marks + gap)]), same.files, measure)
+                self._add(ours.only(order[marks.searchsorted(same.marks + gap)]), same.files, gap)
         pairs = np.flatnonzero(np.bincount(new.groups)[new.groups] == 2)[::2]
-        for gap, measure in (0, SAME), (1, NEAR):
-            own = pairs[abs(new.rows[pairs] - new.rows[pairs + 1]) == gap]
-            self._add(new.only(own + 1), OF_THE_ADD - new.files[own], measure)
+        for gap in GAPS:
+            own = pairs[new.rows[pairs + 1] - new.rows[pairs] == gap]
+            self._add(new.only(own + 1), OF_THE_ADD - new.files[own], gap)
 
     def _add(self, new: _Tallies, others: Array | int, measure: int = SAME) -> None:
         if not len(new.rows):
@@ -93,7 +96,7 @@ class Copies:
         _, firsts, codes = np.unique(codes, return_index=True, return_inverse=True)
         sums, distinct = np.bincount(codes, new.rows).astype(np.int64).tolist(), np.bincount(codes).tolist()
         for kind, rows, count in zip(kinds[:, firsts].T.tolist(), sums, distinct, strict=True):
-            self._sums.update({(*kind, measure): rows, (*kind, LEAD): POINTS[measure] * count})
+            self._sums.update({(*kind, measure): rows, (*kind, measure + DISTINCT): count})
 
     def counts(self) -> list[Count]:
         """Pairs of new files are many, so those that share little in this range are left out."""
@@ -101,7 +104,7 @@ class Copies:
             (new, other, day, measure, amount)
             for (new, other, day, measure), amount in self._sums.items()
             if other > OF_THE_ADD
-            or 2 * (self._sums[new, other, day, SAME] + self._sums[new, other, day, NEAR])
+            or 2 * sum(self._sums[new, other, day, gap] for gap in GAPS)
             >= min(self._sums[own, ANY, day, SAME] for own in (new, OF_THE_ADD - other))
         ]
 
@@ -118,7 +121,9 @@ def first_copied(counts: Iterable[Count], stored: Mapping[int, int]) -> tuple[in
         rows, ours = total[new, other, day, SAME], total[new, ANY, day, SAME]
         is_stored = other > OF_THE_ADD
         least = min(ours, stored.get(day, ours) if is_stored else total[OF_THE_ADD - other, ANY, day, SAME])
-        is_clear = total[new, other, day, LEAD] >= LEAST_LEAD or (is_stored and rows == least)
+        same, fewer, more = (total[new, other, day, gap + DISTINCT] for gap in GAPS)
+        misses = fewer + more if fewer and more else 0
+        is_clear = same - MISS_POINTS * misses >= LEAST_LEAD or (is_stored and not misses)
         if other != ANY and is_clear and rows >= max(FEWEST_ROWS, COPIED_SHARE * least):
             return new, other, day, rows
     return None

@@ -88,7 +88,8 @@ async def of_files(
         old, new = notes.added[at], source.file
         lacks_hashes = dataset.reverts or old.lacks_hashes or old.lacks_before or at in dataset.lacking
         is_blind = old.is_corrected and (lacks_hashes or (end and min(old.weeks or [0]) <= week_of(end - 1)))
-        has_grown = new.size >= old.file.size and table_suffix(new.path) != ".parquet"
+        is_parquet = table_suffix(new.path) == ".parquet"
+        has_grown = new.rows > old.file.rows if is_parquet else new.size >= old.file.size
         if at in trimmed and not (is_by_add and is_blind and (has_grown or new.rows == old.file.rows)):
             edited += [at] * (is_by_add and old.lost_to != () and not lacks_hashes)
         elif at in trimmed or not is_by_add:
