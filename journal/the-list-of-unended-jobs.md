@@ -50,3 +50,5 @@ The listing keeps etcd's one core busy, so the job's own calls wait behind its p
 After a write that did not come from the leader, it compares all keys again before it vouches for a record. With 100,000 that is 100 pages. Running jobs no longer wait for it, but clients do.
 
 **Tests.** `tests/simulation/test_long_history.py`, in which the listing takes a minute, and `test_mirror.py`, which interleaves calls at random.
+
+**A cost that a test found.** The list added two serial reads to a submission without a leader. Where a read took 4.2 s and no write succeeded, the command ended after 46 s, where 38 are allowed. Those reads now go side by side.

@@ -291,13 +291,13 @@ def test_a_mixed_export(plant):
     records = []
 
     @plant(Parts, "fetch")
-    async def one_older_shard(fetch, parts, shard, holder, inventory, calls):
+    async def one_older_shard(fetch, parts, shard, holder, inventory, *more):
         if shard == 0:
             older = records[0].manifests[0]
             inventory.holders[older.shards.name(0)] = [holder]
             parts = copy.copy(parts)
             parts.sources = (older.shards, *parts.sources[1:])
-        return await fetch(parts, shard, holder, inventory, calls)
+        return await fetch(parts, shard, holder, inventory, *more)
 
     async def story(world):
         job = await users.submit(world)
