@@ -297,7 +297,7 @@ class Election:
                     return A_RENEWAL if revision < known else None
             leader.heard_from_ledger()
             self._witness.remember(lease, revision, leader.rollback)
-            leader.root.renewal_due_at = now() + self._slack_s()
+            leader.root.renewal_due_at, leader.root.stood_still_s = now() + self._slack_s(), 0.0
 
 
 async def _tell_ledger_hosts(leader: Leader, read: Callable[[], Awaitable[bytes]]) -> Never:

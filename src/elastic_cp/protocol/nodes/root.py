@@ -29,6 +29,8 @@ class Root:
     ) -> None:
         self.renewal_due_at = now()
         """When the ledger should next show that this node has the lease."""
+        self.stood_still_s = 0.0
+        """For how long this node has not run since then. That is no silence of the ledger's."""
         self.holds_until = -math.inf
         """Until when it defends the lease even if it hears only a minority."""
         self.ledger_hosts = b""
@@ -81,7 +83,9 @@ class Root:
             while True:
                 self._complaints.clear()
                 self._probe_the_doubtful()
+                slept_at = now()
                 await asyncio.sleep(TICK_S)
+                self.stood_still_s += max(0.0, now() - max(slept_at, self.renewal_due_at) - 2 * TICK_S)
                 members.tick(now())
                 self.vanishings.tick(self.tree)
                 members.mend_cuts(self._lease.leader)
