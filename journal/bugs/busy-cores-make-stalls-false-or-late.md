@@ -14,3 +14,23 @@ With 36 nodes on three cores, a real fault [once showed](a-fault-on-full-links-s
 | A paused node shows after more than 5 s, if the leader gets a core only every 1.2 to 1.8 s. | The leader counts at most 0.5 s of silence for each of its turns, since heartbeats may be waiting unread. |
 
 **Tests.** The two expected failures of `tests/simulation/test_busy_cores.py`.
+
+## When every node gets a core only now and then
+
+False stalls within one host are rarer, but not gone. `test_nor_do_all_if_each_gets_a_core_only_now_and_then` keeps each node from its core for up to 6 s at a time. Its four seeds pass, and a third of all seeds fail.
+
+**Found** when seed 3 began to fail with "the nodes cannot reach the ledger". Bisection gave acccba85, which changes how a leader begins. That commit only changed which seeds fail:
+
+| Commit | Failures in seeds 4 to 23 | In seeds 0 to 103 | Of those, blaming the ledger |
+|---|---|---|---|
+| c34cfd08 | 10 | 45 | 14 |
+| 78385aef, the parent of acccba85 | 8 | not run | |
+| acccba85 | 8 | not run | |
+| 8c5fcfe0, before the fix | 8 | 43 | 12 |
+| With the fix | 7 | 35 | 1 |
+
+**Cause.** The leader got no core for 3.9 s. When it ran again, its last renewal was 4.3 s old, and after 4 s it blames the ledger.
+
+**Fix.** The leader leaves out the time for which it stood still (`Root.stood_still_s`), as it does for a node's silence. Elections are unchanged, and so is a leader that runs at least every 0.5 s. One that runs more rarely takes longer to blame the ledger for a missing renewal. Seed 3 is the test; the fix was not tried on real processes.
+
+**Still open.** Of the 35 failures, 20 say "no answer from the coordinator", 13 say "the coordinator was lost", one blames the ledger, and one has a needless election. Their causes were not traced. Seed 7 is the first. Any change of timing can move one of them into the test's four seeds, so compare rates before blaming a commit.
