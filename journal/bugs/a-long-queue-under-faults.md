@@ -41,6 +41,10 @@ The report's remedy was to start inherited jobs asleep. We did not build that: a
 
 **Measured** with four machines on four cores of a busy host, and 966 jobs queued. After the kill there was one change of leader, and the first job ended within 2 s. Ten had ended after 10 s, and 26 after 20. The leader's loop was busy for about 60% of the first 10 s, in which it goes through the queue.
 
+**That fix cost a running job its turn** when one of two machines restarted: 11 of 12 cases of a test in `test_brief_stalls.py` failed.
+The waiting jobs now kept their places, while the running one still left the line for its stall, so they asked first when the machine returned.
+Now a job that has had its turn also keeps its place while there is no second machine (`Turn.step_aside`).
+
 ## A dataset's line of changes was a square too
 
 Found by reading. Each waiting change listed all kept jobs four times a second, and wrote its record whenever the first in line ended. In the simulator, 60 drops made 1,107 listings in 5 s. Now only the first nine list the jobs, and only the unended ones. The others look at the leader's memory once a second.

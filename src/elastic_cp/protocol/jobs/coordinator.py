@@ -310,11 +310,12 @@ class Coordinator:
         if self._turn.widen(view) or await failures.fail_change_without_room(view, stall):
             return None
         await self._writer.set_state("stalled", str(stall), stall.quote)
-        self._cluster.allocation.step_aside(self._claim)
+        self._turn.step_aside(view, str(stall))
         if isinstance(stall, Hindrance):
             self._stalls.note(str(stall), room_bytes)
         with self._writer.idle():
             await first(self._stalls.wait_out(stall, view), self._turn.give_memory_up())
+        self._claim.blames = None
         self._stalled_in, self._turn.blind = self._writer.record.epoch, Blind()
         return str(stall)
 

@@ -82,6 +82,15 @@ class Turn:
             return False
         return True
 
+    def step_aside(self, view: View, stall: str) -> None:
+        """On one machine no other job can run either, so one that has had its turn keeps its place."""
+        allocation, claim = self._cluster.allocation, self._claim
+        allocation.step_aside(claim)
+        if claim.record.workers and len({node.machine for node in view.usable}) < 2:
+            claim.blames = stall
+            allocation.join(claim)
+            allocation.hold_back(claim)
+
     async def leave_the_silent(self, view: View) -> None:
         """A new job begins again without them, until it knows whether it needs them. Never returns."""
         while not (view.opened or self._claim.share or self._has_extra_readers):
