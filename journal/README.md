@@ -10,6 +10,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [three-steps-a-week](three-steps-a-week.md) | A warm fit's passes, and the last pass that closes the center | Stands; its aim is missed |
 | [closing-the-center](closing-the-center.md) | One last exchange builds the shared rows from every block's counts | Stands |
 | [checking-a-fit-as-it-runs](checking-a-fit-as-it-runs.md) | A fit's checks of its own totals, and what they cannot see | Stands |
 | [a-search-at-half-the-cost](a-search-at-half-the-cost.md) | Smaller budgets, and wide tensors on their busiest rows | Stands |
@@ -80,6 +81,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [the-first-half-of-a-keyed-refresh](the-first-half-of-a-keyed-refresh.md) | The listing, the shuffle and the write of a week | Stands; its aim is missed |
+| [a-head-start-for-the-window](a-head-start-for-the-window.md) | From a refresh's written week to its first pass | Stands; its aim is missed |
 | [checks-of-the-tensor](checks-of-the-tensor.md) | Counts and checksums from the input to the blocks, and their cost | Stands |
 | [erased-names-keep-their-places](erased-names-keep-their-places.md) | Hiding a rider in a file's name without changing the order of files | Stands |
 | [taking-a-drop-back](taking-a-drop-back.md) | `--refill` in place of a guess from the dates of drops | Stands |
@@ -136,6 +139,9 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [a-change-keeps-its-work](a-change-keeps-its-work.md) | What survivors keep of an add or an erasure | Stands |
+| [the-list-of-unended-jobs](the-list-of-unended-jobs.md) | A takeover that does not read the history | Stands |
+| [the-leaders-bounds](the-leaders-bounds.md) | The leader's tables and waits, and their tests | Stands |
 | [tickets](tickets.md) | A changing call takes effect once, however late it arrives | Stands |
 | [the-clients-http](the-clients-http.md) | Proxies, and when a client gives a call up | Stands |
 | [fewer-rounds](fewer-rounds.md) | A refresh's serial rounds on 500 machines | Stands |
@@ -202,6 +208,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [labels-before-the-end](labels-before-the-end.md) | Sending the cards' labels during training | Stands |
+| [a-report-without-the-cards](a-report-without-the-cards.md) | Counting members at the export | Stands |
 | [riders-are-counted-at-the-load](riders-are-counted-at-the-load.md) | A job keeps the count of riders by which a gateway judges it | Stands |
 | [ten-riders-on-each-side](ten-riders-on-each-side.md) | Which labels a comparison may show | Stands |
 | [one-query-path](one-query-path.md) | Margins, `inspect` and `verify` as one query | Stands |
@@ -251,6 +259,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [a-failure-at-full-size](a-failure-at-full-size.md) | What a lost or slow machine costs a fit | Stands; its aims are missed |
 | [earlier-figures](earlier-figures.md) | Measurements that later commits have not repeated | Stands |
 | [where-the-time-goes](where-the-time-goes.md) | The refresh at full size, stage by stage, beside its limit | Stands |
 | [lookups-and-pairs](lookups-and-pairs.md) | Columns that follow from others, in files and datasets | Stands |

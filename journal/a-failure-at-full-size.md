@@ -98,3 +98,7 @@ Eight machines of 0.45 of a core fitted 101 million nonzeros. Times are from the
 No move can be shown never to lengthen a job: the machine may recover just after it, and no program knows that. The worst that a move then costs is its own 1.5 to 2.5 s. The rule for a fit near its end ran only in the simulator.
 
 **Tests.** `tests/simulation/test_frequent_kills.py` and `test_slow_holders.py`.
+
+## Measured again
+
+With all of these fixes, [the next run](where-the-time-goes.md) lost 7.0 s to a machine in the shuffle, 4.3 to one in training, and 17.0 to eight failures. Of those 17, seven passed between the leader's loss and the next load, and the job later moved work once more.

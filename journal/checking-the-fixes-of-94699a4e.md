@@ -53,3 +53,25 @@ These were read in the code or seen once, and none has a script.
 - **The gateway.** A filter that differs from a withheld label only in case is refused, which confirms the guess. A client of `94699a4e` sends no ticket with `dataset delete`. Clients and gateways of different releases fail with misleading messages.
   One gateway that stayed up through a local cluster's restore never found the ledger again. A filter's riders under `--absent unknown` are counted without their values.
 - **Comparisons.** Without a mode of time, and with only one end named on a side, `anomalies` holds one week against four without a note. An outage of weight 0.9 that a fit passes over takes its days from all labels.
+
+## The fixes for speed and at the limits
+
+Five model-run tests of about half an hour each read these changes and tried them on real nodes.
+
+| Part | Finds |
+|---|---|
+| Which files and rows an add takes | [Five, and three more in their fixes](bugs/a-second-tester-of-the-fixes-of-adds.md). One false refusal is open. |
+| The leader's history, the queue and results | [An encoding that one reader lacks](bugs/the-export-kept-every-file-in-memory.md). Open: after a takeover with 40,000 kept jobs, `status` takes 11 s and blames the ledger. |
+| Changes on several machines | None, in about 100 changes under as many faults |
+| Fits | None, in about 150 fits on 8 to 36 nodes |
+
+**Tests that became less strict.** `test_lost_blocks.py` no longer demands that a lost block exchange before the closing step. `test_vanishing` no longer bounds a job's wait for last copies. `test_churn.py` lost its uneven share among heirs. A second correction under a fixed name is now expected to be refused. A lost job without extended attributes has no test. `test_takeover.py` had been eased, and its first case is back as an expected failure.
+
+**Leads.**
+
+- Jobs wait without a bound for last copies, and nobody tried a frozen disk as their target. Once they waited 17 s for a dataset that had been deleted.
+- `shorten_the_list` may drop a job that a client restarts at that moment, by a reading of the code.
+- With `--equal-rows-are-usual`, a re-export with 3 to 8% late taps, or an overlap of four hours, counted twice.
+- An upgraded dataset without a key kept rows without a time from weeks that were refilled and dropped again: 1,420 for 1,400.
+- A lone ledger host needed 153 s to start after one burst of 40,000 keys.
+- Not tried: several ranges without their homes, and log links or `--unknown` under the new recovery.

@@ -218,6 +218,111 @@ The command ran from -1.1 to 18.2. The third "pass" is the closing step, which o
 
 This run cost 121 core-hours, with its rehearsal.
 
+## The fifth question
+
+Stages now overlap, a shuffle and an exchange go through each machine's own nodes, labels reach the client during training, and a failure keeps the survivors' work. One machine has no tunnels and no slow hosts, so it cannot show what those gain. What does the refresh take now, in turns with `94699a4e` on the same machines, and what is left? What does a lost machine cost in each phase? And does a tensor of Amazon's shape, which has been rehearsed with as many owners, fit in 4 GB a node?
+
+## The fifth table, at `72b118c1`
+
+Both clusters ran on the same 64 machines, and took turns. Every refresh was exact. **The new code was slower:** 31.6, 27.4 and 30.8 s, against 24.7, 26.1 and 27.8. This is its quickest. Its row of the opening lacks what nodes had opened ahead.
+
+| Stage | Nodes | From | Half | 90% | Last | Computing | For data | For others | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read and shuffle | 511 | 1.5 | 4.3 | 4.7 | 7.5 | 37% | 45% | 18% | computed 0.7, waited 2.6; passes ×2.4 |
+| Write the week | 508 | 7.6 | 8.1 | 8.6 | 12.1 | 42% | 14% | 44% | computed 0.9, waited 2.5; passes ×2.2 |
+| Open the window | 508 | 13.0 | 13.0 | 13.0 | 13.9 | 6% | 2% | 92% | computed 0.2, waited 0.1; passes ×1.5 |
+| Labels and blocks | 508 | 13.0 | 14.1 | 14.2 | 14.4 | 22% | 73% | 5% | computed 0.3; passes ×2.1 |
+| Save labels and sums | 508 | 13.0 | 13.2 | 13.5 | 14.6 | 24% | 15% | 60% | computed 0.4, waited 0.6; passes ×1.3 |
+| Search or warm check | 32 | 14.7 | 14.8 | 14.9 | 15.0 | 40% | 2% | 57% | waited 0.1; passes ×2.6 |
+| Pass 1 | 508 | 15.0 | 15.4 | 15.6 | 15.8 | 55% | 5% | 40% | began late 0.1, waited 0.3; passes ×2.1 |
+| Pass 2 | 508 | 16.1 | 16.4 | 16.5 | 17.6 | 60% | 5% | 35% | computed 0.4, waited 0.7; passes ×2.3 |
+| Pass 3 | 508 | 17.9 | 18.0 | 18.1 | 18.9 | 48% | 4% | 48% | computed 0.2, waited 0.6; passes ×2.2 |
+| Save and score | 508 | 19.0 | 19.6 | 19.7 | 20.7 | 15% | 66% | 19% | computed 0.3, waited 0.6; passes ×2.2 |
+| Export | 508 | 19.9 | 22.1 | 25.1 | 25.3 | 2% | 3% | 95% | began late 3.3, waited 0.1; passes ×1.1 |
+
+The median node was quicker in the shuffle and the write, and that did not help.
+
+| Cause | Evidence | What was done |
+|---|---|---|
+| One machine ran at 37 to 40% of the others' speed, and is last in every stage. | `94699a4e` had named it slow in its first add. The new code's trials passed it, by the same bound of 40%, until the third refresh. | Nothing. The verdict near the bound is chance. |
+| Once it was left out, one machine read all its files. | The shuffle ended at 11.8 s, and at 6.7 elsewhere. | [Several machines borrow them.](the-first-half-of-a-keyed-refresh.md) |
+| The add then kept 508 ranges and the fit cut 500. | No node had a head start. | [Both keep 508.](a-head-start-for-the-window.md) |
+| The export took 5.3 to 6.7 s, for 4.3. | The client spent a core in the kernel. | [It had kept every file.](bugs/the-export-kept-every-file-in-memory.md) |
+| Sums by machine made an owner's collecting two to three times slower. | The trace | [Only wide tensors use them.](three-steps-a-week.md) |
+
+**Our wrong guess.** Each change had been timed on one machine or in the simulator, where all nodes are equally quick. They shortened the median node's path, but the job's time is the slowest machine's.
+
+A machine that was killed in the shuffle made a refresh 33.7 s. Eight failures took a cold fit from 24.8 s to 55.4, of which [one slow holder](a-failure-at-full-size.md#eight-failures-again-one-slow-holder) cost 17.
+
+**Amazon's shape ran to its end.** Its 1.65 billion nonzeros converged and were exported in 156 s, with the exact total. The load took 35 s, a move off a slow machine 18, and each of six exchanges about 15. The job chose 63 blocks, one a machine, so most cores did no training. The largest node had 3.3 GB and the median 0.8, also counting the refreshes before. `verify` agreed to 3e-13, in 192 s.
+
+This run cost 250 core-hours.
+
+## The sixth question
+
+That run showed three faults of the new code that only the full size has: the client kept every file, one machine borrowed all of a slow one's input, and a refresh without one machine had no head start. With those mended, what is the ratio to `94699a4e`, and what do failures cost? And what is it on 500 machines of one core, which have no neighbours to add up with?
+
+## The sixth table, at `fd0a45b5`
+
+The method is the same, on other machines, with 10 s of rest before each refresh. Their times for writing the input differed by 2.2 times, and neither cluster left one out. Every refresh was exact on each of its 56 days, and the fits agree within 0.01%.
+
+| Seconds of every run | `94699a4e` | `fd0a45b5` | Ratio of medians | Target |
+|---|---|---|---|---|
+| The keyed refresh | 27.8, 23.0, 21.9 | 22.1, 21.2, 20.2 | **0.92**, and 0.79 of the worst | 0.5 |
+| `report` | 13.1 | 3.3, 3.2, 3.2 | 0.25 | **3 s** |
+| Adding eight weeks | 61.6 | 47.1 | 0.76 | |
+| A cold fit of the dataset | 21.0 | 23.5 | **1.12** | At most 1.1 |
+
+The ranges overlap, so three runs do not show the refresh's gain for sure. Later, with no other cluster beside it, the new code took 19.3 s for a refresh and 20.4 for a cold fit. This is the third refresh:
+
+| Stage | Nodes | From | Half | 90% | Last | Computing | For data | For others | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read and shuffle | 511 | 1.5 | 3.3 | 4.1 | 5.9 | 41% | 30% | 29% | computed 0.8, waited 1.8; passes ×1.8 |
+| Write the week | 508 | 6.0 | 6.6 | 7.2 | 8.5 | 44% | 13% | 43% | computed 0.6, waited 0.9; passes ×1.6 |
+| Open the window | 508 | 6.3 | 9.1 | 9.1 | 10.8 | 29% | 55% | 16% | began late 1.2, computed 0.5; passes ×1.6 |
+| Labels and blocks | 508 | 9.1 | 11.1 | 11.2 | 11.3 | 13% | 84% | 2% | computed 0.5; passes ×1.2 |
+| Save labels and sums | 508 | 9.2 | 9.3 | 9.6 | 11.4 | 26% | 16% | 58% | computed 0.5, waited 1.4; passes ×1.1 |
+| Search or warm check | 32 | 11.5 | 11.6 | 11.6 | 11.7 | 60% | 1% | 40% | computed 0.1; passes ×1.1 |
+| Pass 1 | 508 | 11.7 | 12.1 | 12.3 | 12.4 | 53% | 4% | 42% | began late 0.1, waited 0.2; passes ×1.4 |
+| Pass 2 | 508 | 12.6 | 12.9 | 13.0 | 13.5 | 56% | 5% | 39% | began late 0.1, computed 0.2, waited 0.3; passes ×1.8 |
+| Pass 3 | 508 | 13.6 | 13.8 | 13.9 | 14.3 | 55% | 4% | 41% | began late 0.1, computed 0.2, waited 0.2; passes ×1.7 |
+| Save and score | 508 | 14.4 | 14.6 | 14.8 | 15.2 | 27% | 36% | 38% | began late 0.1, computed 0.1, waited 0.3; passes ×1.6 |
+| Export | 508 | 15.1 | 16.7 | 18.5 | 18.8 | 3% | 3% | 94% | began late 2.4; passes ×1.0 |
+
+The command ran from -0.9 to 19.4. The median machine's cores each worked for 4.6 s, and the client received 1.18 GB after the last pass, which is 3 s at its best rate. So **the limit is about 7.5 s**, and the refresh took 2.7 times that. The opening's row now begins with the head start, and counts the wait for the commit as waiting for data.
+
+**What each change gained** is read from this run and the third of `94699a4e`. They were not switched on one at a time at this size.
+
+| Seconds | `94699a4e` | Now | The change |
+|---|---|---|---|
+| Until half of the nodes have shuffled | 4.4 | 3.3 | [A row crosses the network once.](the-first-half-of-a-keyed-refresh.md) |
+| Until the last has | 5.9 | 5.9 | |
+| From there to the last write | 2.6 | 2.6 | |
+| From there to the first pass | 4.4 | 3.2 | [The head start, and the warm check beside the layout](a-head-start-for-the-window.md) |
+| From there to the last save | 3.0 | 3.5 | [The last pass closes the center](three-steps-a-week.md), so none is cut short. |
+| From there to the command's end | 5.0 | 4.2 | [Labels travel during training.](labels-before-the-end.md) |
+
+**Failures,** once each at `fef45f4b`, beside those 19.3 and 20.4 s. Each result was exact by day, station and fare. The first also passed `verify`, to 7e-10.
+
+| | Seconds | More than without | At `c34cfd08`, on other machines | Target |
+|---|---|---|---|---|
+| A machine is killed late in a refresh's shuffle | 26.3 | **7.0** | 17 to 20 | 4 |
+| In its training | 23.6 | **4.3** | 7 to 10 | 4 |
+| Eight failures in a cold fit, the leader's among them | 37.4 | **17.0** | 23 to 26 | 10 |
+
+Machines were killed by a signal, so their peers knew at once. A silent loss takes longer to notice. This run cost 135 core-hours.
+
+## What stands in the way now
+
+| Obstacle | The measurement that shows it | What would remove it |
+|---|---|---|
+| **The slowest machine: 6 s** | From 90% to the last, the shuffle takes 1.8 s, the write 1.3, the opening 1.7, and the passes and the save 1.4 together. One machine was last in all of them. It needed 1.4 to 1.8 times as long for a pass, which is too quick to be left out. | Narrower ranges for machines that were slow last week. A range's files are stored by that width, so this changes how a dataset is cut, and it was not tried. A range cannot be written until every reader has ended, so the slow machine's input must be shared too. |
+| **The client's link: 4.2 s** | The cards' numbers alone have 0.84 GB of entropy, and are known only after the last pass. | Shared storage, which these machines lack |
+| **The start: 2.4 s** | 0.9 s pass before the submission, mostly in imports, and 1.5 in listing and planning. | Reading while the listing is judged |
+| **Three passes: 2.6 s** | The final counts need one whole pass of every block. A seal takes the leader only 15 ms. | Nothing that keeps "converged" true |
+
+With no tail at all the refresh would take about 14 s here, by subtraction. That is still over half of the start's time.
+
 ## One machine
 
 [The data path's entry](the-data-path-of-a-refresh.md) has this table for 32 nodes on one machine, and each phase's limit. There the nodes compute for about four fifths of the time, so they need less to do. These are the seconds of every refresh of 2.2 billion taps, in turns, on 32 vCPUs of an EPYC without AVX-512. A first run of `fe49e0b7` met a busy host, and is left out.
@@ -248,10 +353,4 @@ After those remedies, in turns again, with 10 s of rest after each week was copi
 
 The ratio of the medians is 0.67, from 0.77. Two of the six still lose time in one phase.
 
-## The fifth question
-
-Stages now overlap, a shuffle and an exchange go through each machine's own nodes, labels reach the client during training, and a failure keeps the survivors' work. One machine has no tunnels and no slow hosts, so it cannot show what those gain. What does the refresh take now, in turns with `94699a4e` on the same machines, and what is left? What does a lost machine cost in each phase? And does a tensor of Amazon's shape, which has been rehearsed with as many owners, fit in 4 GB a node?
-
-## The sixth question
-
-That run showed three faults of the new code that only the full size has: the client kept every file, one machine borrowed all of a slow one's input, and a refresh without one machine had no head start. With those mended, what is the ratio to `94699a4e`, and what do failures cost? And what is it on 500 machines of one core, which have no neighbours to add up with?
+With a key and 6 million riders, at `fd0a45b5`, six refreshes took 7.6 to 9.6 s, and those of `94699a4e` 8.0 to 10.6. The ratio of the medians is 0.94, within the start's range, for a target of 0.75. The cores are busy there, so overlapping stages gains little: training alone takes 2.6 s, the shuffle and the write 2.1, and the opening 1.2.

@@ -8,27 +8,24 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [Six more holes in the fixes of adds](a-second-tester-of-the-fixes-of-adds.md) |  |
+| [`verify` held every row of a giant card](verify-held-every-row-of-a-giant-card.md) |  |
 | [The fixes of comparisons left out too much](the-fixes-of-comparisons-left-out-too-much.md) |  |
-| [A ledger that catches up hides that it went back](a-ledger-that-catches-up-hides-its-loss.md) |  |
 | [A long or full queue fails under one fault](a-long-queue-under-faults.md) |  |
 | [A restore brought revoked tokens back to life](a-restore-revived-tokens.md) |  |
 | [An overlapping export counted twice where equal rows are usual](an-export-counted-twice-where-equal-rows-are-usual.md) |  |
 | [An erased rider leaves three traces](erased-riders-leave-traces.md) |  |
 | [After an erasure, a late file or an edited one undid corrections](hidden-names-and-edited-files.md) |  |
 | [Hours that nobody observed were falls](hours-that-nobody-observed-were-falls.md) |  |
-| [Jobs compete with the repair of a dataset's last copies](jobs-compete-with-the-repair-of-last-copies.md) |  |
 | [Labels were hidden before they were summed](labels-were-hidden-before-they-were-summed.md) |  |
 | [After `--settled-before`, old rows undid corrections unnoticed](settled-days-had-no-guard.md) |  |
 | [Sound fits were stopped](sound-fits-were-stopped.md) |  |
 | [Three kinds of input that look like sound ones](three-inputs-that-cannot-be-judged.md) |  |
 | [Holes in the fixes of tickets, counted riders and erasures](what-new-testers-found-in-the-gateways-fixes.md) |  |
-| [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
 | [A paused node once never came back](a-paused-node-never-came-back.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
 | [Large messages give way to programs that keep over 300 ms in a link's queue](large-messages-give-way-to-long-queues.md) | cluster 28 |
-| [On hundreds of machines, what a wide tensor's search found killed its three holders](the-search-s-winner-killed-its-holders.md) |  |
-| [The command of a failed fit did not exit for minutes](a-failed-fit-s-command-went-on-adding-sums.md) |  |
 
 ## Limits of any system
 
@@ -54,6 +51,19 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A gateway's calls fought for the ledger](a-gateways-calls-fought-for-the-ledger.md) |  |
+| [A new file was missing on its own node](a-new-file-was-missing-on-its-own-node.md) |  |
+| [A refresh began a deleted dataset again, without its first add's options](a-refresh-began-a-deleted-dataset.md) |  |
+| [A signal could fail to end the wait for an Iceberg table](a-signal-could-miss-the-wait-for-a-table.md) |  |
+| [A takeover waited a whole patience for one paused node](a-takeover-waited-for-a-paused-node.md) |  |
+| [A glob in `s3://` was refused for a key that it does not match](an-unrelated-odd-key-refused-a-glob.md) |  |
+| [The export kept every file in memory](the-export-kept-every-file-in-memory.md) |  |
+| [`verify` would have sent a wide result's shared factors to every node](verify-sent-a-wide-model-to-every-node.md) |  |
+| [A ledger that caught up hid that it had gone back](a-ledger-that-catches-up-hides-its-loss.md) |  |
+| [Jobs competed with the repair of a dataset's last copies](jobs-compete-with-the-repair-of-last-copies.md) |  |
+| [With one machine of eight killed every 4 s, a large fit has no end](a-fit-has-no-end-under-frequent-kills.md) | cluster 5 |
+| [On hundreds of machines, what a wide tensor's search found killed its three holders](the-search-s-winner-killed-its-holders.md) |  |
+| [The command of a failed fit did not exit for minutes](a-failed-fit-s-command-went-on-adding-sums.md) |  |
 | [A cancelled change had happened](a-cancelled-change-had-happened.md) |  |
 | [A gateway took its client's machine for its own](a-client-unlike-its-gateway.md) |  |
 | [A column named like an axis killed a node](a-column-named-like-an-axis-killed-a-node.md) |  |

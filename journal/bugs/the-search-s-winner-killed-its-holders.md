@@ -1,6 +1,6 @@
 # On hundreds of machines, what a wide tensor's search found killed its three holders
 
-Status: fixed, and rehearsed with as many owners.
+Status: fixed, rehearsed with as many owners, and [run once at full size](../where-the-time-goes.md).
 
 **Found** at 459a542b on 496 one-core machines of 4 GB, with [a tensor of Amazon's shape](../touched-rows.md) in 489 blocks, at rank 32. Three nodes grew to 3.4 GB and were killed, which failed the job. No other passed 1.44 GB.
 
