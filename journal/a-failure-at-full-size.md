@@ -101,4 +101,4 @@ No move can be shown never to lengthen a job: the machine may recover just after
 
 ## Measured again
 
-With all of these fixes, [the next run](where-the-time-goes.md) lost 7.0 s to a machine in the shuffle, 4.3 to one in training, and 17.0 to eight failures. Of those 17, seven passed between the leader's loss and the next load, and the job later moved work once more.
+With all of these fixes, [the next run](where-the-time-goes.md) lost 7.0 s to a machine late in the add, 4.3 to one in training, and 17.0 to eight failures. Of those 17, seven passed between the leader's loss and the next load, and the job later moved work once more.

@@ -254,7 +254,7 @@ The median node was quicker in the shuffle and the write, and that did not help.
 
 A machine that was killed in the shuffle made a refresh 33.7 s. Eight failures took a cold fit from 24.8 s to 55.4, of which [one slow holder](a-failure-at-full-size.md#eight-failures-again-one-slow-holder) cost 17.
 
-**Amazon's shape ran to its end.** Its 1.65 billion nonzeros converged and were exported in 156 s, with the exact total. The load took 35 s, a move off a slow machine 18, and each of six exchanges about 15. The job chose 63 blocks, one a machine, so most cores did no training. The largest node had 3.3 GB and the median 0.8, also counting the refreshes before. `verify` agreed to 3e-13, in 192 s.
+**Amazon's shape ran to its end.** Its 1.65 billion nonzeros converged and were exported in 156 s, with the exact total. The load took 35 s, a move off a slow machine 18, and each of six exchanges about 13. The job chose 63 blocks, one a machine, so most cores did no training. The largest node had 3.3 GB and the median 0.8, also counting the refreshes before. `verify` agreed to 3e-13, in 192 s.
 
 This run cost 250 core-hours.
 
@@ -299,14 +299,14 @@ The command ran from -0.9 to 19.4. The median machine's cores each worked for 4.
 | Until the last has | 5.9 | 5.9 | |
 | From there to the last write | 2.6 | 2.6 | |
 | From there to the first pass | 4.4 | 3.2 | [The head start, and the warm check beside the layout](a-head-start-for-the-window.md) |
-| From there to the last save | 3.0 | 3.5 | [The last pass closes the center](three-steps-a-week.md), so none is cut short. |
+| From there to the last save | 3.0 | 3.5 | [The last pass closes the center](three-steps-a-week.md), and waits for every block. |
 | From there to the command's end | 5.0 | 4.2 | [Labels travel during training.](labels-before-the-end.md) |
 
 **Failures,** once each at `fef45f4b`, beside those 19.3 and 20.4 s. Each result was exact by day, station and fare. The first also passed `verify`, to 7e-10.
 
 | | Seconds | More than without | At `c34cfd08`, on other machines | Target |
 |---|---|---|---|---|
-| A machine is killed late in a refresh's shuffle | 26.3 | **7.0** | 17 to 20 | 4 |
+| A machine is killed late in a refresh's add | 26.3 | **7.0** | 17 to 20 | 4 |
 | In its training | 23.6 | **4.3** | 7 to 10 | 4 |
 | Eight failures in a cold fit, the leader's among them | 37.4 | **17.0** | 23 to 26 | 10 |
 
