@@ -312,6 +312,35 @@ The command ran from -0.9 to 19.4. The median machine's cores each worked for 4.
 
 Machines were killed by a signal, so their peers knew at once. A silent loss takes longer to notice. This run cost 135 core-hours.
 
+## On 493 machines of one core, at `92925616`
+
+Without a key, as in the third run. Each cluster had three ledger hosts of its own, and the client had four cores. Every refresh was exact by day, station and fare.
+
+| Seconds of every run | `94699a4e` | `92925616` | Ratio of medians | Target |
+|---|---|---|---|---|
+| The refresh | 30.0, 26.3, 24.5 | 31.2, 24.7, 23.2 | **0.94**, and 1.04 of the worst | 0.65 |
+| Of which after the job's end | 11.4, 9.0, 7.1 | 13.7, 6.5, 3.7 | | |
+| Adding eight weeks | 61.4 | 62.9 | 1.02 | |
+| A cold fit of the dataset | 24.4 | 33.7 | **1.38** | At most 1.1 |
+
+So no gain is shown. Up to the last save the new code was no quicker: 16.4 s against 15.8 in the third pair. The export's time varied by over three times, and fell for both from run to run. It explains the cold fit, whose export took 16.7 s against 4.3 while its load and fit took 15.5 against 16.4. We did not record the client's use, and do not know why. The client now holds up to twice as many files at once, which is a suspect.
+
+| Stage | Nodes | From | Half | 90% | Last | Computing | For data | For others | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read and shuffle | 217 | 1.6 | 4.6 | 4.8 | 7.1 | 43% | 49% | 8% | computed 1.2, waited 0.8; passes ×2.8 |
+| Write the week | 492 | 7.1 | 7.3 | 7.6 | 8.6 | 28% | 9% | 63% | computed 0.3, waited 0.7; passes ×2.3 |
+| Open the window | 492 | 7.2 | 9.1 | 9.1 | 11.3 | 31% | 59% | 9% | began late 0.9, computed 0.8; passes ×3.4 |
+| Labels and blocks | 492 | 9.1 | 11.6 | 11.7 | 11.8 | 11% | 85% | 4% | computed 0.6; passes ×2.0 |
+| Save labels and sums | 492 | 9.1 | 9.3 | 9.7 | 11.8 | 16% | 14% | 69% | computed 0.6, waited 1.7; passes ×1.6 |
+| Search or warm check | 32 | 12.0 | 12.1 | 12.1 | 12.2 | 41% | 4% | 56% | computed 0.1; passes ×1.8 |
+| Pass 1 | 492 | 12.4 | 12.8 | 13.0 | 13.1 | 47% | 6% | 47% | began late 0.1, computed 0.1, waited 0.1; passes ×1.8 |
+| Pass 2 | 492 | 13.3 | 13.7 | 13.8 | 14.6 | 49% | 6% | 45% | computed 0.6, waited 0.2; passes ×3.4 |
+| Pass 3 | 492 | 14.9 | 15.1 | 15.2 | 15.6 | 43% | 4% | 52% | began late 0.1, computed 0.1, waited 0.2; passes ×2.3 |
+| Save and score | 492 | 15.6 | 15.9 | 16.0 | 16.4 | 24% | 52% | 24% | computed 0.2, waited 0.2; passes ×2.8 |
+| Export | 492 | 16.5 | 18.9 | 21.0 | 21.5 | 3% | 2% | 95% | began late 0.2, computed 0.1, waited 2.4; passes ×1.0 |
+
+The rehearsal found that machines without input need their folder's stamp, as the manual says. This run cost 150 core-hours.
+
 ## What stands in the way now
 
 | Obstacle | The measurement that shows it | What would remove it |

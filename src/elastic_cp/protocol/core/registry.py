@@ -437,9 +437,9 @@ class Registry:
         async def plan(draft: _Draft) -> list[JobRecord | InputError | None]:
             if any(given):  # Side by side, since the mirror lacks them.
                 await every(map(draft.page, filter(None, given)))
-            if self._mirror is None:  # Each is a call of the ledger, which may be slow.
-                jobs = (draft.job(record.id) for record in records)
-                await every([draft.read("unended", list[str]), draft.read("turn", int), *jobs])
+            if self._mirror is None and len(records) == 1:  # A client's, to which each read is a slow call.
+                listed, turn = draft.read("unended", list[str]), draft.read("turn", int)
+                await every([listed, turn, draft.job(records[0].id)])
             unended = await self._unended(draft)
             return [await create(draft, unended, *pair) for pair in itertools.zip_longest(records, given)]
 
