@@ -1,6 +1,6 @@
 # Tests that could fail by chance
 
-Status: eight causes are removed, all in the tests. Three risks remain.
+Status: nine causes are removed. Three risks remain.
 
 **Why we looked.** Three of five runs of CI had failed for one test in 12,000. This search left out `tests/faults`, which has [its own](a-fault-test-waited-for-an-epoch-that-never-came.md).
 
@@ -37,3 +37,9 @@ The plugins are in `experiments/fault_scripts/`.
 - `test_under_a_log_link[poisson-log-large and sparse]` used 54% to 80% of its tolerance in 11 runs. No other fit varies as much against its bound.
 - The tests of `test_ledgers.py` write without the registry's repeats, so a write that is left in doubt fails them. Under load one refused write was.
 - `test_the_dashboard_answers_only_holders_of_its_token` did not find its job running in one of about 65 runs. Its times suggest that the listing waited 3.5 s for the leader, and showed a stall. The test now prints the metrics.
+
+## Folders that vanish while they are searched
+
+`test_the_rider_of_a_deleted_fits_filter_leaves_etcd` failed one whole run, after it had passed in five. It searched a running machine's folder with `Path.rglob`, just after deleting a job. Before Python 3.13 that raises if a folder goes between its listing and its opening. The test had guarded the reading of each file, and not the walk.
+
+Fifteen places in the tests searched folders that a node or an export was changing. They now use `found_in` of `tests/cluster/waiting.py`. The product had the same mistake once: `fit` sized its own cluster by such a walk of the input, where an exporter may be removing temporary files. `tests/client/test_cluster_size.py` shows that.

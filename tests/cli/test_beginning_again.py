@@ -6,7 +6,7 @@ from elastic_cp import Cluster, InputError, fit
 from tests.cli.dataset_support import FITTED, KEY, STORED, taps, write
 from tests.cli.running import run
 from tests.cli.test_dataset_order import dataset  # noqa: F401
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 
 # ruff: noqa: F811
 
@@ -45,7 +45,7 @@ def test_erasures_outlast_the_notes_or_the_add_says_that_they_are_lost(tmp_path,
             cluster.dataset("taps").erase({"card": CARDS[:2]})
         finally:
             cluster.down()
-    assert [own.unlink() for own in tmp_path.glob(f"cluster/nodes/*/files/dataset-*/{lost}")]
+    assert [own.unlink() for own in found_in(tmp_path, f"cluster/nodes/*/files/dataset-*/{lost}")]
     with Cluster.up(tmp_path / "cluster", 2) as cluster:
         try:
             dataset = cluster.dataset("taps")

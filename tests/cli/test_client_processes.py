@@ -11,7 +11,7 @@ from elastic_cp import Result, verify
 from elastic_cp.cluster import local
 from tests.cli.running import COMMAND, MODES, TAP_MODES
 from tests.cluster import spread_node
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 
 KILLED_EXPORT = """
 import pathlib, signal, sys
@@ -94,7 +94,7 @@ def test_a_killed_command_leaves_neither_its_cluster_nor_its_input(command, taps
         env=os.environ | {"TMPDIR": str(tmp_path)},
         start_new_session=True,
     ) as client:
-        eventually(lambda: any(tmp_path.glob("*/*/nodes")))
+        eventually(lambda: found_in(tmp_path, "*/*/nodes"))
         os.killpg(client.pid, signal.SIGKILL)
     eventually(lambda: not any(tmp_path.iterdir()))
 

@@ -7,7 +7,7 @@ import pytest
 from elastic_cp import InputError, fit, verify
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.core import stored_format
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 from tests.tensor.feeds import write_feed
 from tests.tensor.reading_support import save
 from tests.tensor.test_counted_once import NAMES, TIMED, taps
@@ -101,7 +101,7 @@ def test_the_uploads_of_a_failed_add_leave_the_disks(cluster, tmp_path):
     bad = save(tmp_path / "unwanted.csv", {"card": ["a", ""], "station": ["S", "T"]})
     with pytest.raises(InputError, match="the label is empty"):
         cluster.dataset("unborn").add(bad, upload=True, on_status=(seen := []).append)
-    eventually(lambda: not list(tmp_path.parent.glob(f"cluster*/nodes/*/files/{seen[0].job}/upload/*")))
+    eventually(lambda: not found_in(tmp_path.parent, f"cluster*/nodes/*/files/{seen[0].job}/upload/*"))
     with pytest.raises(InputError, match="repeat the command"):
         cluster.job(seen[-1].job).restart()
 

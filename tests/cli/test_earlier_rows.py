@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 
 from elastic_cp import Cluster, verify
+from tests.cluster.waiting import found_in
 
 CARDS, RANK = 40_000, 6
 ASKED = {"modes": ["card", "station", "hour"], "count_rows": True, "grid": [2, 1, 1]}
@@ -39,7 +40,7 @@ def test_their_loss_costs_only_time(tmp_path):
             assert shards == 2 and kept.converged and verify(kept, taps(1)).agrees
             assert min(kept.summary.similarities) > 0.99
 
-            for path in (tmp_path / "cluster").glob(f"nodes/*/files/{job.id}/*-version/*"):
+            for path in found_in(tmp_path, f"cluster/nodes/*/files/{job.id}/*-version/*"):
                 path.write_bytes(path.read_bytes()[::-1])
             without = [warm_fit(cluster, earlier, tmp_path / "damaged")]
             job.delete()

@@ -20,6 +20,7 @@ from elastic_cp.protocol.core.ports import Unreachable
 from elastic_cp.protocol.storage.messages import Get
 from elastic_cp.tensor.days import calendar
 from tests.cli.running import TAP_MODES, taps
+from tests.cluster.waiting import found_in
 
 
 @pytest.fixture(scope="module")
@@ -89,7 +90,7 @@ def test_an_export_that_is_overtaken_does_not_answer_with_the_other_job(cold, wa
 
 def test_a_file_that_a_node_wrote_is_missed_if_it_goes(cold, tmp_path):
     def lose_parts(status):
-        for path in tmp_path.glob(".*/result/factors/card/*") if status.phase_done == 1 else ():
+        for path in found_in(tmp_path, ".*/result/factors/card/*") if status.phase_done == 1 else ():
             path.unlink()
 
     with pytest.raises(ElasticError, match="was written, and is not there"):

@@ -9,7 +9,7 @@ from elastic_cp.cluster.processes import parent
 from elastic_cp.protocol.node import Node
 from elastic_cp.tensor.input import batch_reader
 from tests.cluster.machines import Machines
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 
 FILES, MODES = 64, ["card", "stop"]
 MARK = "described-singly"
@@ -23,7 +23,7 @@ def test_they_are_not_opened_one_by_one_unless_one_is_wrong(tmp_path):
     with Machines(tmp_path, 2, ledgers=1, entry=("-m", __name__)) as site, Cluster(site.path) as cluster:
         eventually(lambda: sum(node.alive for node in cluster.nodes()) == 2)
         assert cluster.submit(data, 1, modes=MODES, upload=True).wait().nnz == 3 * FILES
-        assert not list(tmp_path.rglob(MARK))
+        assert not found_in(tmp_path, f"**/{MARK}")
         (data / "40.csv").write_text("card,stop,count\n40,s0,1\n40,s1,-1\n")
         with pytest.raises(InputError, match=r"week/40\.csv"):
             cluster.submit(data, 1, modes=MODES, upload=True).wait()

@@ -10,6 +10,7 @@ from elastic_cp import Cluster, InputError, fit, inspect
 from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, voided, write
 from tests.cli.running import run
 from tests.cli.test_dataset_order import dataset  # noqa: F401
+from tests.cluster.waiting import found_in
 
 # ruff: noqa: F811
 
@@ -173,7 +174,7 @@ def test_lost_rows_without_a_time_stall_no_fit_of_dates(tmp_path):
                 cluster.dataset("taps").add(path, modes=STORED, no_key=True, drop_incomplete=True)
         finally:
             cluster.down()
-    assert [own.unlink() for own in tmp_path.glob("cluster/nodes/*/files/dataset-*/0*/0-*")]
+    assert [own.unlink() for own in found_in(tmp_path, "cluster/nodes/*/files/dataset-*/0*/0-*")]
     with Cluster.up(tmp_path / "cluster", 2) as cluster:
         try:
             for number in (0, 14):

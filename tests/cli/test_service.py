@@ -16,7 +16,7 @@ from elastic_cp import Cluster, InputError, Result, verify
 from elastic_cp.client.monitor.dashboard import take_snapshot
 from elastic_cp.client.pages.html_pages import render
 from tests.cli.running import COMMAND, ENDLESS, MODES, TAP_MODES, read_until, run, run_json, start, taps
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 
 
 @pytest.fixture
@@ -169,7 +169,7 @@ def test_delete_reaches_a_node_that_returns_later(cluster, at, taps_csv):
     job.wait()
 
     def holders():
-        return [node for node in cluster.nodes() if any(Path(node.data_dir).rglob(job.id))]
+        return [node for node in cluster.nodes() if found_in(node.data_dir, f"**/{job.id}")]
 
     absent = holders()[-1]
     os.kill(absent.pid, signal.SIGKILL)

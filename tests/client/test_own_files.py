@@ -18,7 +18,7 @@ from elastic_cp.client.results.summary import Origin
 from tests.client.commuters import LABELS, WEIGHTS, matrices
 from tests.client.handmade import random_matrices, write_result
 from tests.client.test_staging import publish
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 
 WARM = Origin("", "earlier", 1, WEIGHTS, [])
 
@@ -74,7 +74,7 @@ def test_a_report_is_synced_with_its_name(result, monkeypatch):
 def test_a_write_error_that_only_the_writers_descriptor_sees_fails_the_copy(result, monkeypatch, name):
     def sync(descriptor):
         is_writer = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
-        inodes = {path.stat().st_ino for path in result.path.parent.glob(f".*/**/{name}")}
+        inodes = {path.stat().st_ino for path in found_in(result.path.parent, f".*/**/{name}")}
         if is_writer and os.fstat(descriptor).st_ino in inodes:
             raise OSError(errno.EIO, "Input/output error")
 

@@ -4,6 +4,7 @@ import os
 
 from elastic_cp import Cluster, generate
 from elastic_cp.protocol.load.room import VERSIONS_AT_ONCE
+from tests.cluster.waiting import found_in
 
 DISK_BYTES = 9_000_000
 SMALL_DISKS = f"""
@@ -26,7 +27,7 @@ def fit_in(folder, data):
 
 def most_at_once(folder):
     """The bytes of a finished job's files, if it kept the most versions, each like its last."""
-    files = [path for path in folder.rglob("*-*-*/*") if path.is_file()]
+    files = [path for path in found_in(folder, "**/*-*-*/*") if path.is_file()]
     versions = [path for path in files if path.parent.name.endswith("-version")]
     last = max(path.parent.name for path in versions)
     version = sum(path.stat().st_size for path in versions if path.parent.name == last)

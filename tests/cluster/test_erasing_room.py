@@ -12,7 +12,7 @@ from elastic_cp import Cluster
 from elastic_cp.cluster.storage.disk import FolderDisk
 from tests.cluster.machines import Machines
 from tests.cluster.test_machine_starts import small_disk
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 from tests.simulation.checkers.changes import Contents
 from tests.simulation.feeds import write_feed
 
@@ -34,7 +34,7 @@ def test_riders_are_erased_and_days_dropped_on_disks_that_another_program_has_fi
         dataset = stack.enter_context(Cluster(machines.path)).dataset("taps")
         dataset.add(list(feed.files), **feed.options)
         for disk in disks:
-            eventually(lambda: list(disk.glob("nodes/0/files/*/records/*")))  # noqa: B023
+            eventually(lambda: found_in(disk, "nodes/0/files/*/records/*"))  # noqa: B023
             fill(disk)
         assert dataset.erase({"rider": (riders := [f"card {number}" for number in range(6)])}).erased
         eventually(lambda: not dataset.show().erasure)

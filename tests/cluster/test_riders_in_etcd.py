@@ -14,7 +14,7 @@ from elastic_cp.tensor.labelling import left_out
 from elastic_cp.tensor.source import Filter
 from tests.cli.searching import places_of
 from tests.cluster.machines import Machines
-from tests.cluster.waiting import eventually
+from tests.cluster.waiting import eventually, found_in
 from tests.tensor.reading_support import save
 
 MODES, CARD, OTHER = ["card", "operator", "time"], "CARD-7-X", "CARD-8-X"
@@ -43,7 +43,9 @@ def taps(folder, name="taps.csv", cards="CARD-{}-X", **columns):
 def ever_written(folder):
     """Every byte but those of the nodes' stored files, and every value among them unpacked."""
     paths = (
-        path for path in folder.rglob("*") if path.is_file() and "files" not in path.relative_to(folder).parts
+        path
+        for path in found_in(folder, "**/*")
+        if path.is_file() and "files" not in path.relative_to(folder).parts
     )
     found = []
     for path in paths:

@@ -6,6 +6,7 @@ import pytest
 
 from elastic_cp import Cluster, fit
 from tests.cluster.machines import Machines
+from tests.cluster.waiting import found_in
 from tests.tensor.reading_support import save
 
 SMALL_BYTES = 25_000
@@ -35,7 +36,7 @@ def taps(tmp_path):
 def largest_entry(machines):
     """Of all that etcd has been given. Its log begins each with its length."""
     largest = 0
-    for log in (path.read_bytes() for path in machines[0].data_dir.rglob("*.wal")):
+    for log in (path.read_bytes() for path in found_in(machines[0].data_dir, "**/*.wal")):
         at = 0
         while frame := int.from_bytes(log[at : at + 8], "little"):
             size = frame & ((1 << 56) - 1)

@@ -1,4 +1,6 @@
+import glob
 import time
+from pathlib import Path
 
 import psutil
 
@@ -18,3 +20,10 @@ def has_ended(process):
         return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+def found_in(folder, pattern):
+    """As `Path.glob`, which before Python 3.13 fails if a running node removes a folder meanwhile."""
+    return [
+        Path(folder, own) for own in glob.glob(pattern, root_dir=folder, recursive=True, include_hidden=True)
+    ]

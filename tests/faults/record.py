@@ -17,6 +17,7 @@ from typing import Any
 import numpy as np
 
 from elastic_cp.protocol.core import codec
+from tests.cluster.waiting import found_in
 
 LENGTH = struct.Struct("<Q8x")
 """Padded, so that arrays stay aligned."""
@@ -58,7 +59,7 @@ class Record:
 
     def __init__(self, folder):
         self._by_kind = {}
-        for path in Path(folder).rglob("*.events"):
+        for path in found_in(folder, "**/*.events"):
             frames = _frames(memoryview(path.read_bytes()))
             source = next(frames, None)
             for event in frames:

@@ -6,6 +6,7 @@ import pytest
 import uvloop
 
 from elastic_cp.cluster.ledger.operator_commands import resume_ledger
+from tests.cluster.waiting import found_in
 from tests.faults.scenario import scenario
 from tests.faults.testbed import SCRUBBING, until
 
@@ -63,7 +64,7 @@ def test_with_every_holder_of_a_shard_lost_a_job_stalls_and_never_answers(tmp_pa
         folders = [folder for machine in s.bed.machines for folder in s.bed.node_folders(machine)]
         with s.bed.down(s.bed.machines):
             # The newest version on disk may not be committed, so the shard goes from all versions.
-            copies = [path for folder in folders for path in folder.glob(f"files/{job}/*-version/0")]
+            copies = [path for folder in folders for path in found_in(folder, f"files/{job}/*-version/0")]
             aside = {path: path.read_bytes() for path in copies}
             # The logs have copies too, from which a start would mend them.
             for path in (*copies, *(log for folder in folders for log in folder.glob("files/.write-log"))):

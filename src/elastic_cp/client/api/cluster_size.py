@@ -1,5 +1,6 @@
 """The size of a fit's own cluster. Chosen before any heavy import, so from file sizes alone."""
 
+import contextlib
 import glob
 import math
 import os
@@ -38,6 +39,8 @@ def _sizes(patterns: Sequence[str]) -> Iterator[tuple[str | Path, int]]:
 
             yield from Search(None).objects_of(pattern).items()
             continue
-        for found in map(Path, [pattern] if os.path.exists(pattern) else glob.iglob(pattern, recursive=True)):
-            for path in filter(os.path.isfile, found.rglob("*") if os.path.isdir(found) else [found]):
-                yield path, path.stat().st_size
+        for found in [pattern] if os.path.exists(pattern) else glob.iglob(pattern, recursive=True):
+            below = (Path(parent, name) for parent, _, names in os.walk(found) for name in names)
+            for path in below if os.path.isdir(found) else [Path(found)]:
+                with contextlib.suppress(OSError):  # An exporter may remove its temporary files meanwhile.
+                    yield path, path.stat().st_size
