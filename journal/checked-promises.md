@@ -119,7 +119,7 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | A member whose disk is full keeps its log, and resumes when there is room | cluster `a_full_disk_never_leaves_a_founder_without_its_log` |
 | A node starts again on a full disk | cluster `starting_again_neither_takes_room...` |
 | Without a majority of the ledger, nothing is saved, `status` shows a stall and then fails, and jobs go on when it returns | `without_a_majority_of_the_ledger...`; simulation `a_job_outlasts_an_outage_of_the_ledger`; separate machines. The 5 s and the 30 s are simulated: `test_stalls_in_time.py`, `an_attempt_does_not_outlast_the_patience`. |
-| A silent node is waited for [as stated](../docs/promises.md#how-long-a-silent-node-is-waited-for); a busy leader causes no stall; joining costs the ledger a few reads a node | Simulated: `the_promised_waits_for_a_silent_node`, `test_suspicion.py` |
+| A silent node is waited for [as stated](../docs/failures.md#how-long-a-silent-node-is-waited-for); a busy leader causes no stall; joining costs the ledger a few reads a node | Simulated: `the_promised_waits_for_a_silent_node`, `test_suspicion.py` |
 | Lost blocks go to spare nodes | Simulated: `lost_blocks_go_to_spare_nodes...`. The long form has epochs with spares under every rule. |
 | An inner node of the tree that fails is gone around, and takes nobody with it | The long form with `--rows` kills, pauses and cuts off inner nodes under every rule; simulation `an_inner_node_that_fails...`, with planted bugs |
 | The leader talks to few nodes, however large the cluster | Simulated: `the_busiest_idle_node...`, `in_a_whole_job_the_leader...` |
@@ -142,7 +142,7 @@ Datasets in zones, on really full disks and after `resume --lose-history` met re
 | Of two nodes that cannot reach each other, the worse placed is set aside, even if it leads | `a_worker_cannot_reach_an_owner`; simulation `a_leader_that_hears_all_and_reaches_none...` |
 | Each slice's exchanges count once when ranges move, also beside the node that had them | Simulated, with planted bugs: `test_range_assignment.py`. Real fits: faults `test_deals.py`, cli `test_reassigned_fits.py`. |
 | A node that joins gets work; one that keeps failing is set aside; failures together cost one epoch | Simulated |
-| The times in [promises](../docs/promises.md#when-something-fails), other than the 5 s and the waits for a silent node | **Not checked** |
+| The times in [promises](../docs/failures.md#when-something-fails), other than the 5 s and the waits for a silent node | **Not checked** |
 
 ## Jobs and results
 

@@ -516,3 +516,143 @@ The peers' times are until their own end. When they first came near that fit was
 | One at a twentieth | 27, 31 | 23 | |
 | Three killed, 4 s apart | 29, 31 | 30 | |
 | One replaced every 4 s in training | No end in 70 | No end in 70 | |
+
+## The page at e7d4e815
+
+These tables hold commits shortly before `94699a4e` against the release before it, and against their targets. The manual keeps only their latest figures.
+
+### One machine
+
+The input is eight weeks of 16 million cards, which is 2.2 billion raw taps. The targets were set for 3 billion. The dataset has no key. Raw files are read from the disk, and the dataset is left in the page cache.
+
+```sh
+python benchmarks/refresh.py DIR --riders 16000000 --refreshes 2    # each commit's own script
+python benchmarks/questions.py DIR --command PATH_OF_ELASTIC_CP     # which restarts the cluster
+python benchmarks/raw_taps.py FILES weeks --seed S
+```
+
+| Seconds | `fe49e0b7` | `d50402f8` | Ratio | Target |
+|---|---|---|---|---|
+| The refresh, twice in each run | 18.5, 18.8, 19.1, 19.6, 18.4, 18.9 | **12.2, 13.4, 15.5, 12.8, 11.8, 12.4** | **0.67** | A third |
+| A cold fit of the files, with the cluster's start | 32.0, 33.4, 32.0 | **29.0, 31.1, 31.0** | **0.97** | A ratio of 0.7 |
+| A cold fit of the stored weeks | 15.2, 15.2, 15.5 | **11.4, 12.7, 11.9** | **0.78** | A ratio of 0.6 |
+| The same again at rank 16 | 11.5, 8.4, 8.5 | **7.0, 6.9, 7.0** | **0.83** | A ratio of 0.7 |
+| Weekends only, rank 16 | 9.5, 9.4, 9.5 | **6.6, 7.1, 7.2** | **0.75** | A third |
+| Students only, rank 16 | 9.3, 9.3, 9.7 | **5.8, 6.3, 6.4** | **0.68** | A third |
+| Without riders: two weeks by fare, rank 8 | 10.2, 10.9, 10.3 | **4.4, 4.5, 4.8** | 0.44 | 3 s |
+| Without riders: eight weeks by date, rank 8 | 31.8, 31.2, 31.4 | **3.6, 3.8, 4.0** | 0.12 | 3 s |
+| A fit of one week, 272 million taps | 7.8, 8.1, 8.2 | 6.5, 6.6, 6.8 | 0.82 | |
+| `changes` in the week after it | No such command | 2.5, 2.6, 2.7 | | 3 s |
+| `anomalies` in the week after it | 4.2, 4.3, 4.5 | 2.4, 2.5, 2.7 | 0.58 | 3 s |
+| `assign` of the week after it | 5.1, 5.2, 5.2 | **4.2, 4.4, 4.4** | 0.84 | 3 s |
+| `verify` of the fitted week | 5.1, 5.0, 5.1 | **3.8, 4.2, 4.2** | 0.83 | 3 s |
+| `inspect` of the dataset | 1.6, 1.5, 1.6 | 0.9, 1.1, 1.0 | 0.62 | |
+| `status`, which is a command's own cost | 0.75, 0.71, 0.70 | 0.27, 0.29, 0.27 | 0.38 | 0.3 s |
+
+The refreshes and the fits of the files converged with the generator's exact total, and the other fits had the same totals at both commits. The fit by date is **0.35%** below the release's, where the targets allow 0.3%. The others are within 0.3%.
+
+Each week was generated once and copied to the disk, which then rested for 10 s before a refresh. [A slower disk](the-disks-queue.md) makes it longer. The newer script keeps last week's job, as the weekly schedule does, so that its riders' rows are used. [The journal](where-the-time-goes.md#one-machine) has the phases.
+
+### Slow and lost machines
+
+Eight machines of 0.45 of a core fit 101 million nonzeros from files, timed from the submission to convergence. Each machine is a network namespace, as [the journal](failures-before-the-first-step.md#among-eight) describes. Six such clusters ran side by side, on five cores each. The host was busy in the release's first run.
+
+| Seconds | `fe49e0b7` | `4c6a947c` | Over its clean time | Target |
+|---|---|---|---|---|
+| Clean, twice in each run | 14.3 to 21.1, median 15.8 | 12.8 to 16.9, median 14.0 | | |
+| One runs at a fifth: from the start | 23.0, 18.4, 20.3 | **20.6, 18.4, 17.9** | **1.31** | 1.3 |
+| From the start, and it leads | 24.7, 22.1, 18.8 | **22.5, 20.4, 24.6** | **1.61** | 1.3 |
+| From the search | 24.7, 22.5, 22.1 | **20.7, 20.7, 19.5** | **1.48** | 1.3 |
+| From training | 24.9, 18.6, 18.0 | 18.0, 17.1, 17.2 | 1.23 | 1.3 |
+| One runs at a twentieth: from the start | 42.0, 32.7, 31.0 | **37.2, 21.8, 26.3** | **1.88** | 1.3 |
+| From the search | 20.6, 19.3, 21.2 | 17.0, 21.3, 17.9 | 1.28 | 1.3 |
+| From training | 23.8, 19.9, 17.8 | **20.6, 18.7, 17.0** | **1.34** | 1.3 |
+| From training, and it leads | 24.3, 19.2, 23.7 | **20.9, 20.2, 17.9** | **1.44** | 1.3 |
+
+With one machine replaced every 4 s, [five runs of later commits](bugs/a-fit-has-no-end-under-frequent-kills.md) took 29 to 42 s, which is 2.3 to 3.0 times their clean time. The target is 3. With one every 10 s, `elastic` took 18.4 to 21.0 s and `sync` 18.4 to 21.9.
+
+[The methods](../docs/convergence.md) ran side by side in the same way, at `d4ee07c5`. The release's single runs are in brackets.
+
+| Seconds | `elastic` | `sync` | `average` | `elastic` over the best other | Target |
+|---|---|---|---|---|---|
+| Equal machines | 16.2, 15.6, 16.3 (20.3) | 16.3, 15.5, 17.1 (19.2) | 22.1, 21.5, 22.6 (24.3) | 0.99 | 1.05 |
+| One at a twentieth, from training | 20.0, 16.9, 19.7 (20.2) | 21.8, 18.3, 19.8 (18.6) | 28.8, 24.8, 23.4 (29.9) | **0.99** | 0.5 |
+
+### Many analysts
+
+Clients ask small questions of one dataset, and every answer is checked. Four one-node machines, etcd and the clients have eight cores, and up to four such clusters ran side by side. The last row has all 32 cores. Each figure is one run, and no answer was wrong. [The journal](a-crowd-that-never-collapses.md) describes the load, and `many_clients` makes one of that kind.
+
+```sh
+python -m benchmarks.many_clients DIR load --clients 200 --seconds 75 [--kill leader] [--gateways 1 --stripped]
+python -m benchmarks.many_clients DIR history --jobs 100000    # and --jobs 0 beside it
+python benchmarks/one_dataset.py DIR --riders 14000000 --seed 2 --think 8 --weekly
+```
+
+| | `fe49e0b7` | Now | Commit | Target |
+|---|---|---|---|---|
+| Jobs a minute, with 10 and with 20 clients for 25 s | 156, 118 | 382, 403: 2.6 times | `258d4529` | Twice the release's |
+| With 200 clients for 75 s, from their start | Not run | **317: 0.79 of the best** | `258d4529` | 0.9 of the best |
+| The slowest 1% of those, over the median | Not run | 1.4, with no stall or refusal | `258d4529` | 2 |
+| With the leader killed: the share of that rate; the longest pause | Not run | 0.88; 3.1 s | `258d4529` | 0.75; 5 s |
+| 200 through one gateway, with four cores for all: the slowest 1% over the median | No gateway | 1.2 | `24e798c3` | 2 |
+| 200 through two gateways, with a further core each: jobs a minute; that ratio | No gateway | **350**; 1.1 | `175d1c55` | 0.9 of the best; 2 |
+| 200 submissions at once are accepted | 73 in 31 s | All in 1.9 s | `258d4529` | All in 3 s |
+| After 100,000 deleted jobs: the idle leader's share of a core | Not run | 1.6% | `b72dd56f` | 3% |
+| The rate then, over that of a cluster without them | Not run | 0.97 | `b72dd56f` | 0.95 |
+| The slowest 1% of about 20 small jobs beside the weekly fit, over their time alone | 12.8 | **7.7** | `b72dd56f` | 3 |
+
+### Several large modes
+
+The first five cases have 30 million nonzeros, and modes of up to some hundred thousand labels. They were fitted side by side, at rank 16 on five cores each. Each figure is one run.
+
+```sh
+python benchmarks/search.py DIR CASE --seeds 2
+python benchmarks/wide_tensors.py WIDE --shape 870000 260000 324000 --rows 32000000 --power 1.2
+python benchmarks/wide.py WIDE --nodes 32 --mbit 1000
+```
+
+| Case | `fe49e0b7` | `258d4529` | Ratio | Share of its fit | Target |
+|---|---|---|---|---|---|
+| `skewed-three` | 29.7 s | 12.9 s | **0.44** | 100% | 0.4, at 99% |
+| `routes` | 26.4 s | 10.3 s | 0.39 | 99.3% | 0.4, at 99% |
+| `three-large` | 31.5 s | 16.5 s | **0.52** | 99.9% | 0.4, at 99% |
+| `skewed-four` | 29.0 s | 15.2 s | **0.52** | 100% | 0.4, at 99% |
+| `skewed-three-gaussian` | 38.8 s in 7.9 GB | 11.4 s in 2.4 GB | 0.29 | 100% | 35 s in 2.5 GB |
+| `WIDE` on 32 nodes with links of 1 Gbit/s: sent in training | 10.6 to 10.9 GB | 4.5 GB | 0.42 | 99.9% | 0.45 |
+| The median node's memory in training | 490 to 492 MB | 325 MB | **0.66** | | 0.5 |
+| Beside ALTO and SPLATT | | [Not measured](earlier-figures.md#against-alto-and-splatt) | | | Half of SPLATT's time |
+| 40 million cards × 3 million routes × 168 hours, on 32 cores | | [Not measured](earlier-figures.md#wide-tensors); it last **missed** | | | 180 s in 64 GB |
+
+The release's figures for `WIDE` are of three runs on another VM.
+
+A tensor of Amazon's shape, with 4.8 × 1.8 × 1.8 million labels and 1.65 billion nonzeros, took **156 s** on the 64 machines at `72b118c1`, in one run. The target is 120 s. No node passed 3.3 GB, and `verify` agreed after 192 s.
+
+### Scale, memory and links
+
+```sh
+python benchmarks/raw_taps.py DIR 3m 30m --seed S
+python benchmarks/refresh.py DIR --riders 16000000 --key --weeks 2
+python benchmarks/job.py TIDY --cold --no-verify    # of `generate --kind neighbourhoods`
+python benchmarks/bounded_memory.py DIR ample 4GB
+python benchmarks/packed_nodes.py 1000; python benchmarks/idle_leader.py 1000
+```
+
+| | `fe49e0b7` | Now | Commit | Target |
+|---|---|---|---|---|
+| 3 million nonzeros on 8 cores: median and range of nine runs, s | 2.42 (2.10 to 2.73) | **2.46** (2.31 to 2.77) | `d4ee07c5` | No worse |
+| 30 million | 3.28 (2.72 to 3.50) | 3.20 (2.77 to 3.57) | `d4ee07c5` | No worse |
+| A keyed add of 272 million taps: the first week, s | 8.8, 9.2, 8.1 | 8.3, 8.2, 8.0 | `b72dd56f` | No worse |
+| The second week, right after it | 17.7, 8.2, 11.5 | **16.8, 8.4, 13.6** | `b72dd56f` | No worse |
+| A keyed refresh of two weeks, s | 18.0, 18.9, 20.8 | 15.7, 14.8, 13.7 | `b72dd56f` | |
+| A stored row's bytes: without a key; with one | 6.22; 10.73 | 6.20; **10.78** | `d50402f8`; `b72dd56f` | No worse |
+| 0.3 and 3 billion nonzeros, once, s | 6.7 and 25.3 | 6.3 and 22.3: 3.5 times | `b72dd56f` | 11 times |
+| A year on 64 machines | | [Not measured](earlier-figures.md#raw-taps-on-separate-machines) | | Added in 240 s, fitted in 90 |
+| 1.5 billion taps on 8 cores with `--memory 4GB`, once | Not run | 3.1 GB; 63.8 s against 41.2: **1.55 times** | `b72dd56f` | 4 GB; 1.5 times |
+| Full links with queues of 5, 50 and 1,000 ms, once: the time over what the bytes need | Not run | **1.36**, 1.29, **1.34**; no stall | `b72dd56f` | 1.3; no stall |
+| 1,000 nodes on one machine: all up after, s | 3.7, 4.0, 5.3 | 4.8, 3.9, 3.8 | `d4ee07c5` | 60 |
+| Their median idle node, MB; the largest | 12; 30 | 13; **32** | `d4ee07c5` | 20 |
+| Their idle leader's share of a core | 2.9 to 3.3% | 3.2 to 3.9% | `d4ee07c5` | 5% |
+
+The small tensors' and the second week's differences are well within their spread. The full links are of 25 Mbit/s, between six machines of eight nodes that fit 15 million taps. They, the bounded memory and the 100,000 jobs ran side by side on eight cores each.
+
+[Convergence](../docs/convergence.md) has the shortfalls, the audits of "converged", and the likeness of one week's components to the last. That a stall shows within 5 s is checked by [the fault tests](the-last-check-of-the-promises.md).
