@@ -5,15 +5,13 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A held `dataset delete` or `drop` hit the next dataset of that name, if the last one had kept its erasures. | Two fixes met. The kept erasures counted as the dataset, with the id that the next one then got. | What is left of a deleted dataset has an id of its own. | `test_a_deletion_that_was_asked_of_only_erasures_leaves_the_next_dataset_alone` |
-| With `trip_id` stored beside `card_hash`, one rider's 82 trips passed for 82 riders. | The long column was the trips'. | A column that is named for trips is not the riders', and a card's hash or token goes first. At first any name with `card` in it did, and the next tester had `card_type` and `card_reader` counted as riders. | `test_trips_are_not_taken_for_riders` |
+| With `trip_id` stored beside `card_hash`, one rider's 82 trips passed for 82 riders. | The long column was the trips'. | A column that is named for trips is not the riders', and a card's hash or token goes first. At first any name with `card` in it did, and the next tester had `card_type` and `card_reader` counted as riders. | `test_a_column_that_is_called_a_card_needs_no_word_beside_trips` |
 | One rider's files with `--shape` passed for 400 riders. | The declared size was the count. | The dictionaries count the rows that have entries. | `test_the_unused_indices_of_a_shape_are_no_riders` |
 | A warm start handed on a `--where` on a pair with an erased rider. | Only labels and sums were split into halves. | Filters are too. | `test_a_warm_start_hands_on_no_filter_of_a_pair_with_an_erased_rider` |
 | The backup script checked only the first node's disk. | It named `nodes/0`. | It holds every id in the earlier archive against today's. | `test_a_disk_that_was_swapped_for_an_empty_one_replaces_no_backup[nodes/1]` |
 | At an earlier release's cluster, `fit` said "no answer from the ledger". | The refusal's text was not the stall's. | It is now. | Only the tester's script |
 
-With the trips' column set aside, the first of the others was counted, so 250 devices passed for riders. A dataset knows the size of its long column alone. So the only other column is taken, or the only one that is called an account, and otherwise the fit is withheld. That refuses some sound fits, and counting every candidate would not.
-
-**What stays.** Names still decide. If a dataset stores an id of each trip under a name that does not say so, beside riders whose name does not either, the trips are counted. Counting every such column would end that, at a count for each.
+With the trips' column set aside, the first of the others was counted, so 250 devices passed for riders. A list of names for accounts mended that, but trips under an unusual name were still counted, and a short column `passengers` beat a long `account`. [The rows and the operator's word](../riders-are-counted-at-the-load.md) have since replaced both lists. `tests/gateway/test_counted_riders.py` has all these cases.
 
 ## Later finds of the same test
 
@@ -23,5 +21,3 @@ With the trips' column set aside, the first of the others was counted, so 250 de
 | A note of `anomalies` came only in the week in which a station's only rider stayed away. | It was printed when a row was removed. | It comes whenever the copy lacks labels of that mode. `test_like_the_keys.py` had demanded the leak, and now demands the note. | `test_the_note_of_withheld_anomalies_comes_whether_or_not_there_are_any` |
 | A local cluster's restore revived a revoked token, if the copy was an earlier release's or had been started. | Only the script that copies marked the nodes. | So does the one that restores. | `test_after_a_restore_tokens_wait_for_the_operator` |
 | A repeat that a proxy delivered twice failed both copies. | Each took the other's job for that of an earlier attempt, and deleted it. | Only a lower attempt's job goes. | `test_two_copies_of_one_attempt_leave_each_others_job_alone` |
-
-**Open.** A short column called `passengers` is taken for the riders beside a long `account`, and the fit is withheld. The names decide before any size is known. `test_counted_riders.py` has it as an expected failure.

@@ -5,7 +5,7 @@ import pyarrow.compute as pc
 import pytest
 
 import elastic_cp
-from elastic_cp import Forbidden
+from elastic_cp import Forbidden, InputError
 from tests.cli.running import TAP_MODES
 from tests.gateway.site import LONELY_STATION, week
 
@@ -28,28 +28,74 @@ def test_a_column_about_cards_is_not_taken_for_the_riders(site):
         elastic_cp.fit("dataset:readers", 1, cluster=site.of("analyst"), **options)
 
 
-@pytest.mark.parametrize(("column", "reason"), [("account", "fewer than 50"), ("medium", "were not counted")])
-def test_the_first_column_after_trips_is_not_taken_for_the_riders(site, column, reason):
-    rows = week(0).rename_columns({"card": column})
+LONE = {"modes": ["tapped_at:weekday", "tapped_at:hour"], "where": {"station": LONELY_STATION}}
+ALL = {"modes": ["station", "tapped_at:hour"]}
+
+
+def with_trips(column, trips, legs):
+    rows = week(0).rename_columns({"card": column}).drop_columns(["device", "fare"])
     rows = pa.concat_tables([rows, *[rows.filter(pc.equal(rows["station"], LONELY_STATION))] * 100])
-    rows = rows.append_column("trip_id", [[f"T{at}" for at in range(len(rows))]])
     rows = rows.append_column("machine", [[f"G{at % 70}" for at in range(len(rows))]])
-    modes = ["trip_id", "machine", column, "station", "tapped_at"]
-    site.cluster.dataset(f"by-{column}").add(rows, modes=modes, no_key=True)
-    options = {"modes": ["tapped_at:weekday", "tapped_at:hour"], "where": {"station": LONELY_STATION}}
-    with pytest.raises(Forbidden, match=reason):
-        elastic_cp.fit(f"dataset:by-{column}", 1, cluster=site.of("analyst"), **options)
+    return rows.append_column(trips, [[f"T{at // legs}" for at in range(len(rows))]])
 
 
-@pytest.mark.parametrize("column", ["card_hash", "account"])
-def test_trips_are_not_taken_for_riders(site, column):
-    rows = week(0).rename_columns({"card": column})
-    rows = pa.concat_tables([rows, *[rows.filter(pc.equal(rows["station"], LONELY_STATION))] * 50])
-    rows = rows.append_column("trip_id", [[f"T{at}" for at in range(len(rows))]])
-    site.cluster.dataset(column).add(rows, modes=[column, "station", "tapped_at", "trip_id"], no_key=True)
-    options = {"modes": ["tapped_at:weekday", "tapped_at:hour"], "where": {"station": LONELY_STATION}}
+@pytest.mark.parametrize(("trips", "legs"), [("trip_id", 1), ("fahrt", 3)])
+def test_beside_trips_of_any_name_the_operator_names_the_riders_once(site, tmp_path, trips, legs):
+    rows, dataset, on = with_trips("medium", trips, legs), site.cluster.dataset(trips), site.of("analyst")
+    dataset.add(rows, modes=rows.column_names, no_key=True, equal_rows_are_usual=True)
+    (earlier := site.cluster.submit(dataset, 1, **LONE)).wait()
+    for options in (LONE, ALL):
+        with pytest.raises(Forbidden, match="--riders COLUMN"):
+            elastic_cp.fit(dataset, 1, cluster=on, **options)
+    with pytest.raises(InputError, match="give that to `dataset add"):
+        elastic_cp.fit(dataset, 1, cluster=site.cluster, riders="medium", **ALL)
+    with pytest.raises(InputError, match="name one of medium, machine"):
+        dataset.add(rows, riders="station")
+    assert dataset.add(rows, riders="Medium").files_added == 0
+    dataset.add(rows[:500], allow_overlap=True)
+    result = elastic_cp.fit(dataset, 1, cluster=on, modes=["medium", "station", "tapped_at:hour"])
+    stations = result.labels("station").to_pylist()
+    assert "Zoo" in stations and LONELY_STATION not in stations
+    elastic_cp.fit(dataset, warm_start=result, cluster=on, **ALL)
     with pytest.raises(Forbidden, match="fewer than 50 riders"):
-        elastic_cp.fit(f"dataset:{column}", 1, cluster=site.of("analyst"), **options)
+        elastic_cp.fit(dataset, 1, cluster=on, **LONE)
+    with pytest.raises(Forbidden, match="not counted"):
+        site.of("viewer").job(earlier.id).export(tmp_path / "earlier")
+
+
+@pytest.mark.parametrize("where", [None, LONE["where"]])
+def test_a_fit_of_files_is_told_its_riders_and_hands_that_on(site, tmp_path, where):
+    rows, modes = (
+        with_trips("medium", "fahrt", 1),
+        ["fahrt", "medium", "station", "machine", "tapped_at:hour"],
+    )
+
+    def withheld(job):
+        job.wait()
+        return site.of("viewer").job(job.id).status().withheld or ""
+
+    assert "--riders COLUMN" in withheld(site.cluster.submit(rows, 1, modes=modes, where=where))
+    job = site.cluster.submit(rows, 1, modes=modes, where=where, riders="medium")
+    for own in (job, site.cluster.submit(rows, warm_start=job.finish(tmp_path / "first"))):
+        assert "fewer than 50" in withheld(own) if where else not withheld(own)
+
+
+def test_a_column_that_is_called_a_card_needs_no_word_beside_trips(site):
+    rows = with_trips("card_hash", "trip_id", 1)
+    site.cluster.dataset("hashed").add(rows, modes=rows.column_names, no_key=True)
+    elastic_cp.fit("dataset:hashed", 1, cluster=site.of("analyst"), **ALL)
+    with pytest.raises(Forbidden, match="fewer than 50 riders"):
+        elastic_cp.fit("dataset:hashed", 1, cluster=site.of("analyst"), **LONE)
+
+
+def test_the_machines_of_one_chosen_card_are_no_riders(site):
+    rows = with_trips("card", "trip_id", 1).drop_columns("trip_id")
+    modes, where = ["machine", "station", "tapped_at"], {"card": "C000300"}
+    site.cluster.dataset("machines").add(
+        rows, modes=modes, where=where, no_key=True, equal_rows_are_usual=True
+    )
+    with pytest.raises(Forbidden, match="not counted"):
+        elastic_cp.fit("dataset:machines", 1, cluster=site.of("analyst"), **ALL)
 
 
 def test_a_withheld_fit_has_a_status_line_and_a_place_on_the_page(site):
@@ -67,7 +113,6 @@ def test_the_note_of_withheld_anomalies_comes_whether_or_not_there_are_any(site)
         elastic_cp.anomalies(result, "dataset:taps", ["station"], **period, **on)
 
 
-@pytest.mark.xfail(strict=True, raises=Forbidden, reason="a name beats the long column at any size")
 def test_a_short_column_of_passengers_is_not_taken_for_the_riders(site):
     rows = week(0).rename_columns({"card": "account"})
     rows = rows.append_column("passengers", [[1 + at % 3 for at in range(len(rows))]])

@@ -187,6 +187,9 @@ class ReadingFlags(Flags):
         ),
     ] = None
     dated_by: Annotated[str | None, _input(metavar="COLUMN", help=_DATED_BY_HELP)] = None
+    riders: Annotated[
+        str | None, _input(metavar="COLUMN", help="Which column holds the riders, if a message asks.")
+    ] = None
     day_starts: Annotated[
         str | None, _input(metavar="HH:MM", help="Earlier times of day count for the date before.")
     ] = None

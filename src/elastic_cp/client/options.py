@@ -57,6 +57,7 @@ class Options(TypedDict, total=False):
     since: date | str | None
     until: date | str | None
     dated_by: str | None
+    riders: str | None
     closed: Sequence[date | str] | None
     leave_out: Mapping[str, Location | Iterable[object]] | None
     where: Where

@@ -27,8 +27,8 @@ from elastic_cp.gateway.withholding import State, without_rows
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.datasets import dataset_record
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core.datasets import PREFIX
-from elastic_cp.protocol.core.headcount import FEW, UNCOUNTED, has_unstored_riders
+from elastic_cp.protocol.core.datasets import PREFIX, DatasetRecord, VersionRead
+from elastic_cp.protocol.core.headcount import UNCOUNTED, few, has_no_riders
 from elastic_cp.protocol.core.tasks import every, first
 from elastic_cp.protocol.query.census import count_labels
 from elastic_cp.protocol.query.scheduler import run_query
@@ -37,7 +37,7 @@ from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, date_of
 from elastic_cp.tensor.input.lookups import giving
 from elastic_cp.tensor.labelling.riders import riders_among
 from elastic_cp.tensor.labelling.users import HANDFUL
-from elastic_cp.tensor.source import LEAST_RIDERS, MOST_MODES, Filter, InputOptions
+from elastic_cp.tensor.source import LEAST_RIDERS, MOST_MODES, Filter, InputOptions, Mode
 from elastic_cp.tensor.stored.schemas import usual_mode
 
 MOST_KEPT = 4096
@@ -98,7 +98,9 @@ class Headcounts:
 
     async def _require_many(self, dataset: str, options: InputOptions, is_fit: bool) -> None:
         """A filter that no row passes is taken for a misspelling, which the job's own refusal explains."""
-        refusal = needs_labels(f"that is withheld, since {FEW}. It")
+        if (riders := (await self._column(dataset))[2]) is None:
+            return
+        refusal = needs_labels(f"that is withheld, since {few(riders)}. It")
         if 0 < await self._riders(dataset, InputOptions()) < LEAST_RIDERS:
             raise refusal
         where = [own for own in options.where if not own.is_of_dataset]
@@ -120,14 +122,17 @@ class Headcounts:
                     f"{whose}--where {own.name[:100]} leaves out fewer than {HANDFUL} riders. That"
                 )
 
+    async def _column(self, dataset: str) -> tuple[DatasetRecord, VersionRead, Mode | None]:
+        record, read = existing(dataset, await dataset_record(self._control, dataset))
+        if not ((riders := riders_among(read.schema, read.long_mode)) or has_no_riders(read)):
+            raise needs_labels(f"that is withheld, since {UNCOUNTED}. It")
+        return record, read, riders
+
     async def _riders(
         self, dataset: str, options: InputOptions, enough: int = LEAST_RIDERS, turned: Filter | None = None
     ) -> float:
         """Exact below `enough`. Infinite if no column could be theirs."""
-        record, read = existing(dataset, await dataset_record(self._control, dataset))
-        if has_unstored_riders(read):
-            raise needs_labels(f"that is withheld, since {UNCOUNTED}. It")
-        riders = riders_among(read.schema, read.long_mode)
+        record, read, riders = await self._column(dataset)
         # Only an operator can leave out cards, such as the staff's, and nobody else is told which.
         if riders is None or (turned and turned.name.lower() == riders.source.lower()):
             return math.inf

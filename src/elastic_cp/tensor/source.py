@@ -149,6 +149,7 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     """The first and the last local date to keep."""
     dated_by: str | None = None
     """The column that tells a row's date, where several have dates."""
+    riders: str | None = None
     closed: tuple[date, ...] | None = None
     """Dates that rightly have no rows."""
     leave_out: tuple[tuple[str, str], ...] = ()
@@ -440,6 +441,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """Once all rows are read: the modes of other columns that have each row's date, and so its outages."""
     widening: tuple[bool, bool] | None = None
     """Of outages, to days and to weeks. None: that follows from these modes. A sum of some has the fit's."""
+    riders: str | None = None
+    """Their column, as `--riders` has named it or an add has found it. Ask `labelling/riders.py`."""
     keeps_zeros: bool = False
     """A cell whose rows add up to 0 is an entry, as it is where absent cells are unknown."""
 

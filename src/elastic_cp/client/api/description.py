@@ -191,7 +191,7 @@ def summary_of_the_load(record: JobRecord) -> Summary:
         inputs=[],
         dataset=msgspec.convert(layout.dataset, DatasetVersion | None, from_attributes=True),
         dates=[EPOCH + datetime.timedelta(day) for day in layout.days],
-        riders=modes[riders] if riders is not None and (stored or are_riders(modes[riders])) else None,
+        riders=None if riders is None or not headcount.are_surely_riders(layout) else modes[riders],
         is_aggregate=not headcount.why_withheld(layout),
         unfitted_cards=_unfitted_cards(layout.schema),
         dated_by=dated.name if (dated := layout.schema.dated_mode) else None,

@@ -16,7 +16,6 @@ from elastic_cp.protocol.core.stored import Folder
 from elastic_cp.protocol.core.tasks import few_at_a_time
 from elastic_cp.protocol.storage import small_files
 from elastic_cp.tensor.labelling import filtered_users
-from elastic_cp.tensor.labelling.riders import are_riders
 from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.source import Filter
 
@@ -98,6 +97,6 @@ def _names_nobody(own: Filter, record: JobRecord) -> bool:
 def _is_common(own: Filter, record: JobRecord) -> bool:
     if (layout := record.layout) is None or any(map(has_long_number, own.labels)):
         return False
-    if (riders := headcount.riders_of(layout)) is None or not (layout.dataset or are_riders(riders.name)):
+    if (riders := headcount.riders_of(layout)) is None or not headcount.are_surely_riders(layout):
         return False
     return filtered_users.are_common(own, riders.source, layout.in_filters)

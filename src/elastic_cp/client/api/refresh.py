@@ -20,7 +20,7 @@ _OF_THE_FILES = (
     *("trust_lone_quotes", "exact_labels"),
 )
 """They tell how rows are read. The fit has them from the dataset."""
-_ONLY_OF_THE_ADD = (*_OF_THE_FILES, "allow_overlap", "closed", "unknown")
+_ONLY_OF_THE_ADD = (*_OF_THE_FILES, "allow_overlap", "closed", "unknown", "riders")
 _OF_BOTH = ("exact_labels", "dated_by", "week_starts", "timezone")
 _OF_THE_CALENDAR = ("dated_by", "day_starts", "week_starts")
 _OF_A_FIRST_ADD = ("modes", "value", "count_rows", "value_is", "day_starts")

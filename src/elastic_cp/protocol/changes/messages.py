@@ -46,6 +46,8 @@ class Rewritten(msgspec.Struct, frozen=True):
     """The others of `cancelled`, each with the id of a node that has some of the rows."""
     earlier: list[Named] = []
     """The new files that an earlier epoch has begun. They are saved, but may have lost holders since."""
+    labels: int = 0
+    """Those of the long column in each of `files`, added up."""
 
     def named(self) -> list[Named]:
         return [*(own.file for own in (*self.files, *self.lost_files)), *filter(None, self.lists.values())]
@@ -92,6 +94,7 @@ class Rewrite(Request[Rewritten], frozen=True):
             {name: listed for own in replies for name, listed in own.lists.items()},
             [pair for own in replies for pair in own.unlisted],
             [file for own in replies for file in own.earlier],
+            sum(own.labels for own in replies),
         )
 
 

@@ -23,7 +23,7 @@ from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
 from elastic_cp.tensor.audit.findings import require_equal
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import last_usual_day
-from elastic_cp.tensor.labelling import filtered_users
+from elastic_cp.tensor.labelling import filtered_users, riders
 from elastic_cp.tensor.layout.grid import Grid
 from elastic_cp.tensor.source import Numerals, Schema, Seen
 from elastic_cp.tensor.stored import schemas, unstored
@@ -86,6 +86,7 @@ async def _write_files(intent: Intent, defers: bool) -> _Written:
     listed = dataset.options.unknown
     columns = schemas.as_stored(inputs.schema, dataset.schema, listed) if inputs else dataset.schema
     assert columns is not None
+    columns = riders.as_said(columns, view.spec.options.riders)
     columns, before = dropped_days.planned(dataset, change, view.spec.options, columns)
     if not inputs:
         grid = grid_choice.place_ranges(view, columns, dataset.long_mode, dataset.tile_files, dataset.rows)
@@ -172,6 +173,12 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
         and not (intent.notes.has_all_facts or view.spec.options.exact_labels)
     ):
         seen |= await spellings.stored_signs(view, replace(kept, tile_files=tuple(written.files)), plan.form)
+    if intent.inputs and 0 < riders.ROWS_A_RIDER * written.reply.labels <= sum(
+        own.rows for own in written.reply.files
+    ):
+        filtered = replace(columns, filters=intent.inputs.schema.filters)
+        found = riders.riders_among(filtered, plan.form.grid.slice_mode, recur=True)
+        columns = replace(columns, riders=found.source) if found else columns
     new = replace(
         files_read_again.after(kept, plan.again.keys(), plan.first_day, written.counts.dropped_from),
         schema=_with_clocks(columns, dataset.schema, written.counts),

@@ -201,11 +201,14 @@ class Rewriting:
                 saved.extend(await saving)
                 saving = asyncio.create_task(every(map(save, ended)))
 
+        labels: list[int] = []
+
         async def save(own: Ended) -> TileFile:
             name, written = (
                 f"{request.folder}/{week_of(own.first_day)}-{request.block}-{part}{next(numbers)}",
                 own.written,
             )
+            labels.append(written.labels)
             with span("save tiles", bytes=len(written.data)):
                 file = Named(name, await save_bytes(name, written.data))
             return TileFile(
@@ -256,7 +259,7 @@ class Rewriting:
                 )
                 lists[name] = await self._save_list(path, met.tiles, parts, defers=True)
         reply = m.Rewritten(saved, by_file, counts, receipts.rows, receipts.unsent, lost_files, lists)
-        return reply, {name: rows for name, (rows, _) in cancelled.items()}
+        return replace(reply, labels=sum(labels)), {name: rows for name, (rows, _) in cancelled.items()}
 
     async def get_cancelled(self, request: m.GetCancelled) -> Cancelled:
         return await self._session.threads.compute(

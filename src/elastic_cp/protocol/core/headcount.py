@@ -3,25 +3,48 @@
 See journal/riders-are-counted-at-the-load.md.
 """
 
-from collections.abc import Iterable
-
+from elastic_cp.model.problem import Problem
 from elastic_cp.protocol.core.datasets import VersionRead
 from elastic_cp.protocol.core.records import Layout
-from elastic_cp.tensor.labelling.riders import are_riders, cannot_tell, may_be_riders, riders_among
-from elastic_cp.tensor.source import LEAST_RIDERS, Mode
-
-FEW = f"it has fewer than {LEAST_RIDERS} riders"
-UNCOUNTED = (
-    "its riders were not counted; fit their column as a mode, or add it to a dataset and fit that. "
-    "Beside a column of trips, name theirs card or rider"
+from elastic_cp.tensor.labelling.riders import (
+    ROWS_A_RIDER,
+    are_riders,
+    may_be_riders,
+    names_a_rider,
+    riders_among,
 )
+from elastic_cp.tensor.source import LEAST_RIDERS, Mode, Schema
+
+UNCOUNTED = (
+    "its riders were not counted. Their column must be a mode, and an operator names it once with "
+    "--riders COLUMN, in a fit of files or in any `dataset add`"
+)
+
+
+def few(riders: Mode) -> str:
+    return f"it has fewer than {LEAST_RIDERS} riders, if they are in {riders.source} (see --riders)"
 
 
 def riders_of(layout: Layout) -> Mode | None:
     """Their column, be it one of the job's modes or only one of its dataset's."""
     if read := layout.dataset:
         return riders_among(read.schema, read.long_mode)
-    return riders_among(layout.schema, layout.problem.shape.index(max(layout.problem.shape)))
+    return riders_of_files(layout.schema, layout.problem)
+
+
+def riders_of_files(schema: Schema, problem: Problem) -> Mode | None:
+    """A fit cannot judge the columns that it does not read, so beside those it needs a word or a name."""
+    size, totals = max(problem.shape), problem.totals
+    recur = (totals.nnz if schema.value else totals.absolute) >= ROWS_A_RIDER * size
+    riders = riders_among(schema, problem.shape.index(size), recur=recur)
+    is_told = riders and (schema.riders or names_a_rider(riders.source))
+    return riders if is_told or not any(map(may_be_riders, _unfitted(schema))) else None
+
+
+def are_surely_riders(layout: Layout) -> bool:
+    """Enough to show the labels that many of them use. A file's long column may as well be places."""
+    riders = riders_of(layout)
+    return bool(riders and (layout.dataset or layout.schema.riders or are_riders(riders.name)))
 
 
 def mode_of_riders(layout: Layout) -> int | None:
@@ -29,35 +52,27 @@ def mode_of_riders(layout: Layout) -> int | None:
     return columns.index(riders.source.lower()) if riders and riders.source.lower() in columns else None
 
 
-def has_unstored_riders(read: VersionRead) -> bool:
-    """Whether a column that the dataset has not kept is likelier theirs, or no stored one stands out."""
-    if cannot_tell(read.schema, read.long_mode):
-        return True
-    lacking = *read.schema.unstored, *(own.name for own in read.options.where if not own.time_part)
-    riders = riders_among(read.schema, read.long_mode)
-    return _may_be_elsewhere(riders, filter(are_riders, lacking) if riders else lacking)
+def has_no_riders(read: VersionRead | Schema) -> bool:
+    """Whether all its columns are places and times, also those that it has not kept."""
+    if isinstance(read, Schema):
+        schema, others = read, _unfitted(read)
+    else:
+        schema, filters = read.schema, (own.name for own in read.options.where if not own.time_part)
+        others = {*schema.unstored, *filters}
+    columns = (name for own in schema.modes if not own.time_part for name in own.derived_from or [own.source])
+    return not any(map(may_be_riders, (*columns, *others)))
 
 
 def why_withheld(layout: Layout) -> str | None:
     """None only if it has many riders, or if its input has no column that could be theirs."""
-    schema, riders, mode = layout.schema, riders_of(layout), mode_of_riders(layout)
-    if layout.dataset:
-        is_in_doubt = has_unstored_riders(layout.dataset)
-    else:
-        read = (own for own in (*schema.modes, *schema.filters) if not own.time_part)
-        columns = {name.lower() for own in read for name in own.derived_from or [own.source]}
-        columns = columns.union(schema.others) - {
-            own.lower() for each in schema.modes for own in each.sources
-        }
-        is_in_doubt = _may_be_elsewhere(riders, columns - {(schema.value or "").lower()})
-        is_in_doubt |= cannot_tell(schema, layout.problem.shape.index(max(layout.problem.shape)))
-    if is_in_doubt or riders is None:
-        return UNCOUNTED if is_in_doubt else None
-    # The size of a declared range counts its unused indices too.
-    is_exact = mode is not None and not riders.declared
-    count = layout.problem.shape[mode or 0] if is_exact else layout.riders
-    return UNCOUNTED if not count else FEW if count < LEAST_RIDERS else None
+    if (riders := riders_of(layout)) is None:
+        return None if has_no_riders(layout.dataset or layout.schema) else UNCOUNTED
+    mode = None if riders.declared else mode_of_riders(layout)  # Such a size counts unused indices too.
+    count = layout.riders if mode is None else layout.problem.shape[mode]
+    return UNCOUNTED if not count else few(riders) if count < LEAST_RIDERS else None
 
 
-def _may_be_elsewhere(riders: Mode | None, others: Iterable[str]) -> bool:
-    return not (riders and are_riders(riders.source)) and any(map(may_be_riders, others))
+def _unfitted(schema: Schema) -> set[str]:
+    read = (own for own in (*schema.modes, *schema.filters) if not own.time_part)
+    columns = {*schema.others, *(name.lower() for own in read for name in own.derived_from or [own.source])}
+    return columns - {own.lower() for each in schema.modes for own in (*each.sources, schema.value or "")}

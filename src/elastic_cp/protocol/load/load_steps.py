@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.problem import Problem, Totals
 from elastic_cp.model.search.samples import are_alike
-from elastic_cp.protocol.core import bounds, placement, stored_format
+from elastic_cp.protocol.core import bounds, headcount, placement, stored_format
 from elastic_cp.protocol.core.ports import Member, fail_together
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Layout
 from elastic_cp.protocol.core.stored import Folder, Stored
@@ -39,9 +39,8 @@ from elastic_cp.tensor.days.period import checked_period
 from elastic_cp.tensor.days.two_columns import with_same_dates
 from elastic_cp.tensor.input.columns.date_column import require_one_period
 from elastic_cp.tensor.input.unknown.mode_match import modes_of_time
-from elastic_cp.tensor.labelling import filtered_users, users
+from elastic_cp.tensor.labelling import filtered_users, riders, users
 from elastic_cp.tensor.labelling.labels import Labels
-from elastic_cp.tensor.labelling.riders import riders_among
 from elastic_cp.tensor.layout import needs
 from elastic_cp.tensor.layout.grid import Grid, Sharding, plan_shards
 from elastic_cp.tensor.scatter.receipts import Unsent
@@ -139,8 +138,12 @@ async def _laid_out(
     terms = await view.total([(node, measure) for node in dict.fromkeys(view.blocks)])
     baseline = Baseline(math.fsum(t.null for t in terms), math.fsum(t.saturated for t in terms))
     counted = len(unsent.seen.riders)
-    if not inputs.dataset and (riders := riders_among(schema, problem.shape.index(max(problem.shape)))):
-        counted = sum(own.used.get(schema.modes.index(riders), 0) for own in saved.values())
+    if not inputs.dataset:
+        said = spec.options.riders or ""
+        if schema.mode_called(said) or "riders" not in spec.options.borrowed:
+            schema = riders.as_said(schema, said)
+        if mode := headcount.riders_of_files(schema, problem):
+            counted = sum(own.used.get(schema.modes.index(mode), 0) for own in saved.values())
     layout = Layout(
         epoch=view.epoch.number,
         schema=_resolve_label_types(schema, saved),

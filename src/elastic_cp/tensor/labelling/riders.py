@@ -1,51 +1,64 @@
-"""Which column holds an input's riders.
+"""Which column holds an input's riders. See journal/riders-are-counted-at-the-load.md.
 
 Rules:
+- It is the one that `--riders` names, or else one that is called so, as `card_id` is.
+- Otherwise it is the long column, if its labels recur. Those of trips do not, and one rider makes many.
 - Places and times are no riders, and nor is what a lookup or a pair makes of other columns.
-- Of the other columns it is the long one, whatever its name, unless another is called a card or a rider, or
-  its own name says that it numbers trips, of which one rider has many.
-- Beside trips it is the only other one, or the only one that is called an account. Otherwise nothing tells.
 """
 
 import re
 
+from msgspec.structs import replace
+
+from elastic_cp.errors import InputError
 from elastic_cp.tensor.labelling.shown import is_kept_though_long
-from elastic_cp.tensor.labelling.subjects import is_among
+from elastic_cp.tensor.labelling.subjects import is_among, subject
 from elastic_cp.tensor.labelling.users import SHOWN_BY_NAME
 from elastic_cp.tensor.source import Mode, Schema
 
 RIDERS = "card rider"
-_EVENTS = "trip journey leg ride tap boarding transaction txn event record row sequence seq"
-_HOLDERS = "account wallet member holder subscriber client"
-_PSEUDONYM = re.compile(r"[\W_]?(hash(ed)?|token|serial|digest|sha\d*|ref(erence)?)$", re.IGNORECASE)
+ROWS_A_RIDER = 4
+"""On average, of labels that recur. A trip has a row or two for each leg."""
+_NAMES = f"{RIDERS} passenger customer user uid person"
+_ID = re.compile(r"[\W_]?(hash(ed)?|token|serial|digest|sha\d*|ref(erence)?)$", re.IGNORECASE)
 
 
 def are_riders(column: str) -> bool:
-    """Whether its name says so. In the names of unfitted columns, `cardID` has become one word."""
-    names = column, column.removesuffix("id")
-    return any(is_among(own, f"{RIDERS} passenger customer user uid person") for own in names)
+    """Whether its name says that it may be theirs."""
+    return any(is_among(own, _NAMES) for own in (column, column.removesuffix("id")))
+
+
+def names_a_rider(column: str) -> bool:
+    """A plural may as well count them. In the names of unfitted columns, `cardID` has become one word."""
+    return any(subject(own) in _NAMES.split() for own in (_ID.sub("", column), column.removesuffix("id")))
 
 
 def may_be_riders(column: str) -> bool:
     return not (is_kept_though_long(column, ()) or is_among(column, " ".join(SHOWN_BY_NAME)))
 
 
-def riders_among(schema: Schema, long_mode: int) -> Mode | None:
-    """None if it has only places and times."""
-    return next(iter(_likeliest(schema, long_mode)), None)
+def candidates(schema: Schema) -> list[Mode]:
+    return [
+        own for own in schema.modes if not (own.time_part or own.derived_from) and may_be_riders(own.source)
+    ]
 
 
-def cannot_tell(schema: Schema, long_mode: int) -> bool:
-    """Whether several columns are equally likely. Only the long one's size is known."""
-    return is_among(schema.modes[long_mode].source, _EVENTS) and len(_likeliest(schema, long_mode)) > 1
+def riders_among(schema: Schema, long_mode: int, *, recur: bool = False) -> Mode | None:
+    """None if there are none, or nothing tells. `recur` is whether the long column's labels are known to."""
+    modes, long = candidates(schema), schema.modes[long_mode]
+    if schema.riders:
+        return next((own for own in modes if own.source.lower() == schema.riders.lower()), None)
+    if named := [own for own in (long, *modes) if own in modes and names_a_rider(own.source)]:
+        return named[0]
+    if any(map(names_a_rider, (*schema.unstored, *schema.others, *(own.source for own in schema.filters)))):
+        return None
+    if long in modes:
+        return long if recur else None
+    return modes[0] if len(modes) == 1 else None
 
 
-def _likeliest(schema: Schema, long_mode: int) -> list[Mode]:
-    modes = list(dict.fromkeys([schema.modes[long_mode], *schema.modes]))
-    modes = [own for own in modes if not (own.time_part or own.derived_from) and may_be_riders(own.source)]
-    modes = [own for own in modes if not is_among(own.source, _EVENTS)] or modes[:1]
-    if named := [own for own in modes if are_riders(_PSEUDONYM.sub("", own.source))]:
-        return named[:1]
-    if schema.modes[long_mode] in modes:
-        return [schema.modes[long_mode]]
-    return [own for own in modes if is_among(own.source, _HOLDERS)] or modes
+def as_said(schema: Schema, column: str | None) -> Schema:
+    if column and column.lower() not in (known := [own.source.lower() for own in candidates(schema)]):
+        others = f"; name one of {', '.join(known)}" * bool(known)
+        raise InputError(f"--riders {column}: that must be among --modes, and no place or time{others}")
+    return replace(schema, riders=column) if column else schema

@@ -64,6 +64,8 @@ class Written(NamedTuple):
     lists: dict[int, Labels]
     files: list[int]
     """The added files that its rows are from, rising."""
+    labels: int
+    """Of the long column."""
 
     @property
     def inputs(self) -> tuple[int, int]:
@@ -90,7 +92,7 @@ class FileWriter:
         """`lists` has the labels by code of each coded column. The file keeps only those that it uses."""
         self.size_bytes = self.held_bytes = 0
         """So far, and in memory."""
-        self.rows = self._uncounted = 0
+        self.rows = self._uncounted = self._labels = 0
         self._uncounted_bits = IS_VOID | undated_bit
         self._long_column, self._columns, self._lists = long_column, tuple(columns), lists
         self._numbers = {at: np.full(len(own), -1, np.int32) for at, own in lists.items()}
@@ -167,7 +169,9 @@ class FileWriter:
             append([sums])
         append([end := np.frombuffer(msgspec.msgpack.encode(index), np.uint8)])
         rows = self.rows, self._uncounted
-        return Written(data[:filled], len(end), checksum(end), *rows, lists, sorted(self._files))
+        return Written(
+            data[:filled], len(end), checksum(end), *rows, lists, sorted(self._files), self._labels
+        )
 
     def _pieces(self, section: _Section) -> Iterator[Array]:
         for page in section.spilled:
@@ -196,6 +200,7 @@ class FileWriter:
         """A column with one of the `tables` is stored as its entries there."""
         self._tiles.append((*ends_of(rows.labels), rows.size, rows.value_type))
         self.rows += rows.size
+        self._labels += len(rows.labels)
         tables, narrow, packed = {**self._numbers, **tables}, {}, dict[int, tuple[Array, int, int]]()
         for at, own in enumerate(columns):
             if self._columns[at].has_long_keys:

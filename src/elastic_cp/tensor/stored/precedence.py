@@ -35,16 +35,16 @@ _OF_THE_ROWS = ("value", "shape", "timezone", "exact_labels", "strip_zeros", "as
 _OF_THE_FILES = (*_SAID_WHEN_NEEDED, "columns", *_LENIENT, *CONSENT)
 _EDITIONS = ("reader_edition", "dataset_edition")
 _OF_ONE_JOB = ("leave_out", "lookup", "keeps_times", "unlisted")
-_BORROWED = ("dated_by", "day_starts", "key", "order", "timezone")
+_BORROWED = ("dated_by", "day_starts", "key", "order", "riders", "timezone")
 _OF_THE_CELLS = (*_SAID_WHEN_NEEDED, "columns")
-_GATHERED = ("closed", "unknown", "dated_by", "week_starts", "emptied", "unlisted")
+_GATHERED = ("closed", "unknown", "dated_by", "riders", "week_starts", "emptied", "unlisted")
 HANDED_ON = (
     *_SAID_WHEN_NEEDED,
     *("timezone", "drop_incomplete", "exact_labels", "strip_zeros", "key", "order", "multiline"),
     *("trust_quotes", "trust_lone_quotes", "where", "lookup", "day_starts", "week_starts", "unknown"),
 )
 """What a warm start takes from a result, unless its command says otherwise."""
-HANDED_ON_WITH_THE_MODES = ("modes", "columns", "first_index", "shape", "dated_by")
+HANDED_ON_WITH_THE_MODES = ("modes", "columns", "first_index", "shape", "dated_by", "riders")
 
 
 def options_of_add(
@@ -145,6 +145,8 @@ def refuse_other_reading(name: str, given: InputOptions, stored: InputOptions, c
     An earlier release's job does not tell its own words from those of its warm start.
     """
     idle = {*given.borrowed, "missing"}
+    if "riders" not in idle and given.riders not in (None, columns.riders):
+        raise InputError(f"a dataset is told its --riders once, so give that to `dataset add {name}`")
     if columns.value is None or not stored.thousands:
         idle.add("thousands")
     orders = {mode.date_order for mode in (*columns.modes, *columns.key)}
@@ -172,7 +174,8 @@ def _has_day_first(order_or_format: str) -> bool:
 
 def borrowed_from(earlier: InputOptions, kept: Collection[str]) -> tuple[str, ...]:
     """Of the options that a warm start has `kept`, those that were only about the earlier input."""
-    return tuple(sorted({*earlier.borrowed, *(_stated(earlier).keys() & _OF_THE_CELLS)}.intersection(kept)))
+    own = _stated(earlier).keys() & {*_OF_THE_CELLS, "riders"}
+    return tuple(sorted({*earlier.borrowed, *own}.intersection(kept)))
 
 
 def on_the_results_days(given: InputOptions) -> InputOptions:

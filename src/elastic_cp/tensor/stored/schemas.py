@@ -73,6 +73,7 @@ def as_stored(schema: Schema, earlier: Schema | None = None, listed: Unknown | N
         key=schema.key,
         order=schema.order,
         unstored=unstored,
+        riders=earlier.riders if earlier else None,
         headers=() if earlier and earlier.modes and not earlier.headers else latest_headers(earlier, schema),
     )
 
