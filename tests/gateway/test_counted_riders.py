@@ -56,7 +56,7 @@ def test_beside_trips_of_any_name_the_operator_names_the_riders_once(site, tmp_p
     result = elastic_cp.fit(dataset, 1, cluster=on, modes=["medium", "station", "tapped_at:hour"])
     stations = result.labels("station").to_pylist()
     assert "Zoo" in stations and LONELY_STATION not in stations
-    elastic_cp.fit(dataset, warm_start=result, cluster=on, **ALL)
+    elastic_cp.fit(dataset, warm_start=result, cluster=on)
     with pytest.raises(Forbidden, match="fewer than 50 riders"):
         elastic_cp.fit(dataset, 1, cluster=on, **LONE)
     with pytest.raises(Forbidden, match="not counted"):
