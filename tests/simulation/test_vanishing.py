@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from elastic_cp.protocol.access import overview
+from elastic_cp.protocol.access.datasets import delete_dataset
 from elastic_cp.protocol.core.pings import Pings
 from elastic_cp.protocol.jobs import election
 from elastic_cp.protocol.jobs.upkeep import Upkeep
@@ -187,9 +189,11 @@ def test_a_job_waits_for_third_copies_but_not_for_long(copying_s):
         leave_a_last_copy(world, taps)
         await asyncio.sleep(1)
         prepared = world.when(request("Prepare"))
-        await taps.fit()
+        job = await taps.fit()
         await users.until(world, lambda: fewest_copies(world, taps) >= 2)
         began = world.now
+        if copying_s > last_copies.THIRD_COPIES_S:
+            await stalled(world, job, "lacks third copies", 5)
         await prepared
         assert (fewest_copies(world, taps) >= 3) == (copying_s < last_copies.THIRD_COPIES_S)
         assert world.now - began < last_copies.THIRD_COPIES_S + 1
@@ -230,6 +234,76 @@ def test_last_copies_that_cannot_be_copied_hold_up_no_job():
         assert world.now - began < 2 * last_copies.THIRD_COPIES_S
         for place in world.places:
             place.platter.full = False
+
+    after_a_first_loss(story)
+
+
+def is_a_last_copy(world, taps):
+    def is_one(seen):
+        name = request("Copy")(seen) and seen.detail.request.file.name
+        return name in taps.record.files() and len(live_holders(world, name)) == 1
+
+    return is_one
+
+
+async def seconds_until_a_job_begins(world):
+    began, prepared = world.now, world.when(request("Prepare"))
+    await users.submit(world)
+    await prepared
+    return world.now - began
+
+
+@pytest.mark.parametrize("fault", ["full", "hung"])
+def test_a_last_copy_goes_round_the_disk_that_was_to_take_it(fault):
+    async def story(world, taps):
+        leave_a_last_copy(world, taps)
+        seen = await world.when(is_a_last_copy(world, taps))
+        name, disk, began = seen.detail.request.file.name, seen.place.platter, world.now
+        disk.full, resume = fault == "full", disk.hang() if fault == "hung" else bool
+        world.wires.delays.append(lambda flight: flight.kind == "Get" and 0.5)
+        _, notes = await asyncio.sleep(0.3) or await overview.unended_jobs(world.control)
+        assert any("jobs are waiting for the repair of dataset taps" in note for note in notes), notes
+        await users.until(world, lambda: len(live_holders(world, name)) > 1)
+        assert world.now - began < (15 if fault == "hung" else 5)
+        disk.full = False
+        resume()
+
+    after_a_first_loss(story)
+
+
+def test_no_job_waits_for_a_last_copy_whose_disk_hangs():
+    async def story(world, taps):
+        leave_a_last_copy(world, taps)
+        name = (await world.when(is_a_last_copy(world, taps))).detail.request.file.name
+        resume = live_holders(world, name)[0].platter.hang()
+        await asyncio.sleep(12)
+        assert not any("are waiting" in note for note in (await overview.unended_jobs(world.control))[1])
+        resume()
+
+    after_a_first_loss(story)
+
+
+def test_jobs_wait_a_minute_for_a_repair_that_stands_still_and_only_once():
+    async def story(world, taps):
+        world.wires.delays.append(lambda flight: flight.kind == "Copy" and 1000.0)
+        leave_a_last_copy(world, taps)
+        await asyncio.sleep(1)
+        assert 30 < await seconds_until_a_job_begins(world) < last_copies.STANDSTILL_S + 1
+        lone = [own for name in taps.record.files() if len(own := live_holders(world, name)) == 1]
+        next(p for p in followers(world) if p.powered and [p] not in lone).lose_power()  # It begins again.
+        await asyncio.sleep(3)
+        assert await seconds_until_a_job_begins(world) < 3
+
+    after_a_first_loss(story)
+
+
+def test_no_job_waits_for_the_last_copies_of_a_deleted_dataset():
+    async def story(world, taps):
+        world.wires.delays.append(lambda flight: flight.kind == "Copy" and 30.0)
+        leave_a_last_copy(world, taps)
+        await asyncio.sleep(2)
+        await delete_dataset(world.control, "taps")
+        assert await seconds_until_a_job_begins(world) < 1
 
     after_a_first_loss(story)
 

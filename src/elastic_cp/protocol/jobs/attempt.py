@@ -103,7 +103,7 @@ class Attempt:
             await late_options.refuse_of_fit(self.view, self.inputs)
 
     async def fit(self, earned: State | None, on_running: Callable[[], None]) -> None:
-        await first(self.view.cluster.last_copies.give_way(), self._show_the_wait())
+        await self.view.cluster.last_copies.give_way(self._show_the_wait)
         try:
             await first(self._work(earned, on_running), self._leave_for_last_copies())
         except Refused:
@@ -115,9 +115,8 @@ class Attempt:
             await job_lists.fix_inputs(self.view, self._unfixed)
             self._unfixed = None
 
-    async def _show_the_wait(self) -> None:
-        self.view.obstacle = await self.view.cluster.last_copies.until_lasting()
-        await asyncio.Future()
+    def _show_the_wait(self, why: str) -> None:
+        self.view.obstacle = why
 
     async def _leave_for_last_copies(self) -> None:
         raise Recover(await self.view.cluster.last_copies.until_lasting())

@@ -166,8 +166,9 @@ class Upkeep:
             try:
                 return (again_s := await self._repair(record))
             finally:  # After an interruption, jobs go on waiting for the next turn.
-                if again_s:
-                    self._cluster.last_copies.note_repaired(title(record))
+                is_deleted = isinstance(latest := self._latest(record), DatasetRecord) and not latest.exists
+                if again_s or is_deleted:
+                    self._cluster.last_copies.note_repaired(title(record), is_deleted=is_deleted)
 
         if self._is_due(record):  # Another may have begun it meanwhile.
             await self.repairs.turn(record.id, self._occasion(record), f"the repair of {title(record)}", work)
@@ -471,15 +472,21 @@ class Upkeep:
         sound: set[tuple[str, Member]],
     ) -> bool:
         """After a machine has vanished, the files with so many copies get another. False if none."""
-        last = self._cluster.last_copies
-        if not (self._is_pressed(record) or last.are_in(title(record))):
+        last, own = self._cluster.last_copies, title(record)
+        if not (self._is_pressed(record) or last.are_in(own)):
             return False
         short = {name: file for name, file in files.items() if len(found.of(name)) == copies}
-        if short and copies == 1 and isinstance(record, DatasetRecord) and self._is_in_a_hurry():
-            last.note_found(title(record))
+        if copies == 1 and isinstance(record, DatasetRecord) and (self._is_in_a_hurry() or last.are_in(own)):
+            last.note_found(own, short.keys() & {each.name for each in record.current_files()})
         topology = Topology(usable, by_names=not self._is_in_a_hurry())
-        await repair_plan.copy_once(self.down(), short, found, usable, topology, sound)
-        last.note_copied(title(record), len({node.machine for node in usable}))
+
+        def note_copy(name: str, target: Member) -> None:
+            sound.add((name, target))
+            if copies == 1:
+                last.note_copy(own, name)
+
+        await repair_plan.copy_once(self.down(), short, found, usable, topology, note_copy)
+        last.note_tried(own, len({node.machine for node in usable}))
         return bool(short)
 
     async def _make_copies(
