@@ -1,10 +1,11 @@
 """A lone ledger host has no peer to compare with, so it checks its keys against a checksum and its log."""
 
 import json
+from pathlib import Path
 
 import pytest
 
-from elastic_cp.cluster.ledger import etcd_database, key_checksum
+from elastic_cp.cluster.ledger import etcd_database, etcd_log, key_checksum, protobuf
 from elastic_cp.protocol.core.ports import Entry
 from tests.cluster.machines import Machines
 from tests.cluster.mounting import type_the_command
@@ -29,6 +30,29 @@ def test_a_removed_key_is_no_damage_and_a_renamed_one_of_a_job_is(tmp_path):
     (database := folder / "member/snap/db").write_bytes(database.read_bytes().replace(b"/kept", b"/kEpt"))
     with pytest.raises(etcd_database.Damaged):
         key_checksum.check_at_rest(folder)
+
+
+def test_the_log_is_not_searched_once_for_each_key(tmp_path, monkeypatch):
+    class Log(bytes):
+        searched = 0
+
+        def __contains__(self, part):
+            return self.find(part) >= 0
+
+        def find(self, part, start=0):
+            at = super().find(part, start)
+            Log.searched += (len(self) if at < 0 else at) - start
+            return at
+
+    keys = [b"/jobs/%d" % number for number in range(2000)] + [b"/" + b"long" * 40]
+    log = Log(b"\n\7/".join(protobuf.message(key, b"value") for key in keys))
+    (path := tmp_path / "member/wal/0.wal").parent.mkdir(parents=True)
+    path.touch()
+    monkeypatch.setattr(Path, "read_bytes", lambda _: log)
+    assert not etcd_log.lacks_a_key(tmp_path, path.name, keys)
+    assert Log.searched < 10 * len(log)
+    for absent in (b"/jobs/2000", b"/jobs/", b"xjobs/1", keys[-1][:-1] + b"G"):
+        assert etcd_log.lacks_a_key(tmp_path, path.name, [*keys, absent])
 
 
 @pytest.mark.parametrize("is_new", [False, True])

@@ -10,6 +10,8 @@ from elastic_cp.errors import Busy
 from elastic_cp.protocol.core import bounds
 from elastic_cp.protocol.core.registry import Registry
 from elastic_cp.protocol.epochs.allocation import Allocation
+from elastic_cp.protocol.jobs import messages as m
+from elastic_cp.protocol.jobs.edits import Restart
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, stalled
 from tests.simulation.test_datasets import play
@@ -156,13 +158,55 @@ def test_a_queue_that_has_emptied_is_not_full_to_a_client_without_a_leader():
     with_a_full_queue(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a-long-queue-under-faults")
-def test_the_bound_holds_for_a_restart():
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_the_bound_holds_for_a_restart(is_cut_off):
     async def story(world):
         await world.control.cancel(job := min(world.records))
-        await users.submit(world)
-        with contextlib.suppress(Busy):
+        last = await users.submit(world)
+        if is_cut_off:
+            world.scheduler.after(10, world.wires.cut([world.client], world.places))
+        with pytest.raises(Busy, match="try again"):
             await world.control.restart(job)
         assert sum(not record.ended for record in world.records.values()) <= BOUND
+        assert not (await world.control.restart(last)).ended, "it has its place already"
+        await world.control.cancel(last)
+        await asyncio.sleep(15)
+        assert not (await world.control.restart(job)).ended
 
     with_a_full_queue(story)
+
+
+def test_a_refused_restart_is_not_made_by_its_first_attempt_when_there_is_room_again():
+    async def story(world):
+        await world.control.cancel(job := min(world.records))
+        last, late = await users.submit(world), [20.0]
+        world.wires.delays.append(lambda flight: flight.kind == "Amend" and late and late.pop())
+        with pytest.raises(Busy):
+            await world.control.restart(job)
+        await world.control.cancel(last)
+        await asyncio.sleep(20)
+        assert world.records[job].state == "cancelled"
+
+    with_a_full_queue(story)
+
+
+def test_the_list_keeps_a_job_that_a_client_restarts_while_the_leader_shortens_it(plant):
+    """The leader has the new list and the old record, and learns of the write before it commits."""
+
+    async def story(world):
+        await users.assembled(world)
+        await world.control.cancel(job := await users.submit(world))
+        registry, read = world.leader.node._election._registry, Registry._unended
+        registry.mirror._others.clear()
+        await m.Amend(job, Restart(0.0, 0), "token").carry_out(world.control.ledger_registry)
+
+        @plant(Registry, "_unended")
+        async def slowly(_, own, draft):
+            unended = await read(own, draft)
+            await own.confirm()
+            return unended
+
+        await asyncio.wait([world.leader.process.create_task(registry.shorten_the_list(0))])
+        assert job in await world.control.ledger_registry.unended_jobs()
+
+    World(0).run(story)

@@ -14,8 +14,9 @@ from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core import bounds, distance
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.tasks import every, first
-from elastic_cp.protocol.jobs import job_service
+from elastic_cp.protocol.jobs import catalog, job_service
 from elastic_cp.protocol.jobs import messages as m
+from elastic_cp.protocol.storage import garbage_collection
 from tests.simulation import users
 from tests.simulation.scenarios import finished, followers, play, scenario, training, written
 from tests.simulation.test_full_disks import small_jobs
@@ -134,20 +135,37 @@ async def test_a_deposed_leader_passes_no_old_record_for_new(world):
     world.ledger.stranded.clear()
 
 
-@scenario()
-async def test_the_history_costs_an_idle_leader_no_listing_and_a_node_no_question(world):
-    old = [JobRecord(id=f"20200101-{at:06}", submitted_at=0, spec=None) for at in range(96)]
-    for at in range(0, len(old), 32):
-        await world.control.registry.create_jobs(old[at : at + 32])
-    earlier = [(await finished(world, await users.submit(world, exchanges=2))).id for _ in range(2)]
-    await asyncio.sleep(62 - world.now % 60)
-    assert sum("2020" in key for key in world.ledger.entries) == 1
-    calls, named = count_ledger_calls(world), []
-    world.watchers.append(lambda seen: seen.what == "request" and named.append(repr(seen.detail.request)))
-    await finished(world, await users.submit(world, exchanges=2))
-    await asyncio.sleep(20)
-    assert not any(operation in ("scan", "revisions") and kind == "jobs" for _, operation, kind in calls)
-    assert not any(job in text for job in earlier for text in named)
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("has_rounds", [False, True])
+def test_the_history_costs_an_idle_leader_no_listing_and_a_node_no_question(has_rounds, seed):
+    """But for the leader's audit and each node's sweep, which come once a minute, whatever their phase."""
+
+    async def story(world):
+        await users.assembled(world)
+        old = [JobRecord(id=f"20200101-{at:06}", submitted_at=0, spec=None) for at in range(96)]
+        for at in range(0, len(old), 32):
+            await world.control.registry.create_jobs(old[at : at + 32])
+        earlier = [(await finished(world, await users.submit(world, exchanges=2))).id for _ in range(2)]
+        await asyncio.sleep(15)
+        assert sum("2020" in key for key in world.ledger.entries) == 1
+        calls, asked, until = count_ledger_calls(world), [], world.now + 59
+
+        def note(seen):
+            if seen.what == "request" and any(job in repr(seen.detail.request) for job in earlier):
+                asked.append((seen.detail.kind, seen.detail.caller))
+
+        world.watchers.append(note)
+        for _ in range(2):
+            await finished(world, await users.submit(world, exchanges=2))
+        await asyncio.sleep(until - world.now)
+        listings = [key[1:] for key in calls.elements() if key[1] in ("scan", "revisions")]
+        assert ("scan", "jobs") not in listings and listings.count(("revisions", "jobs")) <= has_rounds
+        assert all(kind == "Sweep" and count <= has_rounds for (kind, _), count in Counter(asked).items())
+
+    world = World(seed)
+    if not has_rounds:
+        world.limits += [(garbage_collection, "SWEEP_EVERY_S", 1e6), (catalog, "AUDIT_EVERY_S", 1e6)]
+    play(story, world)
 
 
 @scenario()

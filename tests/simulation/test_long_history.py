@@ -2,9 +2,11 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
-from elastic_cp.protocol.access import sights
+from elastic_cp.protocol.access import overview, sights
+from elastic_cp.protocol.access.datasets import dataset_states
 from elastic_cp.protocol.jobs.upkeep import Upkeep
 from tests.simulation import users
 from tests.simulation.dataset_users import Taps
@@ -56,6 +58,25 @@ def test_jobs_go_on_and_begin_before_the_history_is_read():
         assert [record.id for record in await users.jobs(world)] == [
             job for job in world.records if job != added.id
         ]
+
+    taps = Taps(world := World(0))
+    with_a_slow_listing(story, world)
+
+
+@pytest.mark.parametrize("after_s", [0, 3])
+def test_the_status_needs_no_history(after_s):
+    async def story(world, *_):
+        added = await finished(world, await taps.add(sorted(taps.feed.files)[:1]))
+        await world.control.delete(added.id)
+        running, old = await training(world), world.leader
+        old.kill()
+        await asyncio.sleep(after_s)
+        began, (seen, notes) = world.now, await overview.unended_jobs(world.control)
+        assert [each.record.id for each in seen] == [running]
+        assert not after_s or any("ended jobs" in note for note in notes)
+        assert [state.name for state in await dataset_states(world.control)] == ["taps"]
+        assert world.now - began < 2
+        old.start()
 
     taps = Taps(world := World(0))
     with_a_slow_listing(story, world)

@@ -96,11 +96,15 @@ def recent_file(folder: Path) -> str:
 def lacks_a_key(folder: Path, first_file: str, keys: list[bytes]) -> bool:
     """In the entries from that file on. False if etcd has removed it."""
     paths = [path for path in _files(folder) if path.name >= first_file]
+    wanted = set(map(protobuf.message, keys))
     with contextlib.suppress(FileNotFoundError):
         for path in reversed(paths):
-            data = path.read_bytes() if keys else b""
-            keys = [key for key in keys if protobuf.message(key) not in data]
-        return bool(keys) and any(path.name == first_file for path in paths)
+            data = path.read_bytes() if wanted else b""
+            for start, size in {(each[:3], len(each)) for each in wanted}:  # Keys of one length begin alike.
+                at = -1
+                while (at := data.find(start, at + 1)) >= 0:
+                    wanted.discard(data[at : at + size])
+        return bool(wanted) and any(path.name == first_file for path in paths)
     return False
 
 

@@ -175,10 +175,7 @@ class Control:
             if answer.outcome == "deleted":
                 raise InputError(f"job {job} was deleted")
             if answer.outcome == "full":
-                wait = f"try again in {math.ceil(answer.retry_after_s)} s"
-                raise Busy(
-                    f"the cluster has as many unfinished jobs as it takes; {wait}", answer.retry_after_s
-                )
+                raise _full(answer.retry_after_s)
 
     async def _admission(self, record: JobRecord) -> m.Admission:
         """A refusal speaks only for the attempt that it answers, so any others are withdrawn."""
@@ -231,7 +228,10 @@ class Control:
 
     async def restart(self, job: str) -> JobRecord:
         restarts = int(self.meant or await self.restarts_of(job))
-        return await self.amend(job, edits.Restart(self.wall_clock(), restarts), self.unspent)
+        record = await self.amend(job, edits.Restart(self.wall_clock(), restarts), self.unspent)
+        if record.restarts == restarts:
+            raise _full(m.UNLED_RETRY_S)
+        return record
 
     async def amend(self, job: str, edit: edits.Edit, ticket: Ticket | None = None) -> JobRecord:
         record: JobRecord = await self._write(m.Amend(job, edit, new_token(), ticket))
@@ -460,6 +460,11 @@ class Control:
 
     async def ask_leader(self, request: Request[T], timeout_s: float = ASK_TIMEOUT_S) -> T | None:
         return await self.link.ask(self.ledger_registry, request, timeout_s)
+
+
+def _full(retry_after_s: float) -> Busy:
+    wait = f"try again in {math.ceil(retry_after_s)} s"
+    return Busy(f"the cluster has as many unfinished jobs as it takes; {wait}", retry_after_s)
 
 
 def incarnations(roster: Roster, name: str) -> str:

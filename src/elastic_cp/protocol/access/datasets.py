@@ -26,7 +26,7 @@ async def dataset_record(control: Control, name: str) -> DatasetRecord:
 async def dataset_state(control: Control, name: str) -> tuple[DatasetRecord, DatasetState]:
     """Both are of one version."""
     record, overview = await dataset_record(control, name), await control.ask_leader(GetOverview())
-    for state in overview.datasets if overview else ():
+    for state in (overview and overview.datasets) or ():
         if state.name == name and state.version > record.version:  # A change came between the two.
             record = await dataset_record(control, name)
         if (state.name, state.version) == (name, record.version):
@@ -38,7 +38,7 @@ async def dataset_state(control: Control, name: str) -> tuple[DatasetRecord, Dat
 
 async def dataset_states(control: Control) -> list[DatasetState]:
     """In the order of their names. Without a leader, every record is read."""
-    if overview := await control.ask_leader(GetOverview()):
+    if (overview := await control.ask_leader(GetOverview())) and overview.datasets is not None:
         return list(overview.datasets)
     records = [record for record in await control.registry.datasets() if record.exists]
     return await _without_a_leader(control, records) if records else []
@@ -83,7 +83,8 @@ async def _until_readers_have_begun(control: Control, name: str) -> None:
 
 async def _without_a_leader(control: Control, records: list[DatasetRecord]) -> list[DatasetState]:
     """The nodes are asked for their copies. Only a leader can tell that no restore has undone an erasure."""
-    (jobs, _), nodes = await control.registry.readable_jobs(), await control.nodes()
+    jobs, _ = await control.registry.readable_jobs(None if any(each.erased_in for each in records) else ())
+    nodes = await control.nodes()
     known, alive = [node.member for node in nodes], [node.member for node in nodes if node.alive]
     names = [file.name for record in records for file in record.current_files()]
     found, (roster, kept) = await both(

@@ -78,8 +78,10 @@ async def listing(control: Control, *, unended: bool = False) -> list[Sight]:
 
     async def from_the_ledger() -> list[JobRecord]:
         nonlocal is_whole
-        is_whole, records = True, await control.ledger_registry.jobs()
-        return [each for each in records if not (each.deleted or (unended and each.ended))]
+        registry = control.ledger_registry
+        records = (await registry.unended_jobs()).values() if unended else await registry.jobs()
+        is_whole = True
+        return [each for each in records if not each.deleted]
 
     found: dict[str, Sight] = {}
     while True:

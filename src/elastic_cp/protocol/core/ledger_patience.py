@@ -10,12 +10,23 @@ from contextvars import ContextVar
 
 from elastic_cp.protocol.core.tasks import now
 
-_on_answer: ContextVar[Callable[[], None]] = ContextVar("on_answer", default=lambda: None)
+_listeners: ContextVar[tuple[Callable[[], None], ...]] = ContextVar("listeners", default=())
 
 
 def note_answer() -> None:
     """For a Ledger to call whenever a majority has answered it."""
-    _on_answer.get()()
+    for listener in _listeners.get():
+        listener()
+
+
+@contextlib.contextmanager
+def on_answers(listener: Callable[[], None]) -> Iterator[None]:
+    token = _listeners.set((*_listeners.get(), listener))
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ValueError):  # A task that never ends is collected in another context.
+            _listeners.reset(token)
 
 
 @contextlib.contextmanager
@@ -27,11 +38,9 @@ def renewed_by_answers(limit: asyncio.Timeout, patience_s: float | None) -> Iter
         if not is_over and not limit.expired() and when != limit.when():
             limit.reschedule(when)
 
-    token = _on_answer.set(lambda: move_to(None if patience_s is None else now() + patience_s))
     try:
-        yield
+        with on_answers(lambda: move_to(None if patience_s is None else now() + patience_s)):
+            yield
     finally:
         move_to(deadline)
         is_over = True
-        with contextlib.suppress(ValueError):  # A task that never ends is collected in another context.
-            _on_answer.reset(token)

@@ -36,6 +36,7 @@ _TO_THE_MINUTE = len("jobs/20270115-0800")
 class _Transaction:
     expected: Mapping[str, int]
     values: Mapping[str, bytes | None]
+    generation: int | None
     has_landed: asyncio.Future[bool]
 
 
@@ -144,13 +145,17 @@ class Mirror:
                 if any(found.get(key, 0) != _revision(known.get(key)) for key in untouched):
                     self._make_void()
 
-    async def commit(self, expected: Mapping[str, int], values: Mapping[str, bytes | None]) -> bool:
-        """As the ledger's. If it is cancelled before its batch is sent, nothing is written."""
+    async def commit(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes | None], generation: int | None = None
+    ) -> bool:
+        """As the ledger's. If it is cancelled before its batch is sent, nothing is written.
+
+        With a `generation` it also fails if another has written any key since the copy was of that.
+        """
         if self._scope.closed:
             raise LedgerUnavailable("this node no longer leads")
-        self._waiting.append(
-            own := _Transaction(expected, values, asyncio.get_running_loop().create_future())
-        )
+        own = _Transaction(expected, values, generation, asyncio.get_running_loop().create_future())
+        self._waiting.append(own)
         if self._sending is None or self._sending.done():
             self._sending = self._scope.spawn(self._send_all())
         return await own.has_landed
@@ -235,7 +240,9 @@ class Mirror:
             own_size = sum(len(value or b"") for value in each.values.values())
             if batch and (written & own or keys + len(own) > BATCH_KEYS or size + own_size > BATCH_BYTES):
                 later.append(each)
-            elif not all(self._may_be_at(*pair) for pair in each.expected.items()):
+            elif each.generation not in (None, self.generation) or not all(
+                self._may_be_at(*pair) for pair in each.expected.items()
+            ):
                 each.has_landed.set_result(False)
             else:
                 batch.append(each)

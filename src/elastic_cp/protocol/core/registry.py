@@ -32,7 +32,7 @@ from elastic_cp.protocol.core import bounds, distance, label_files, tickets
 from elastic_cp.protocol.core.backups import FilesKept
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.folders import FolderRecord
-from elastic_cp.protocol.core.ledger_patience import renewed_by_answers
+from elastic_cp.protocol.core.ledger_patience import on_answers, renewed_by_answers
 from elastic_cp.protocol.core.mirror import HEAD, LISTED, MIRRORED, Mirror, read_all
 from elastic_cp.protocol.core.ports import PRESENT, Entry, Ledger, LedgerUnavailable, Refused
 from elastic_cp.protocol.core.records import Inputs, JobRecord, Lease, Mounts, Roster, Timing
@@ -160,11 +160,13 @@ def _without_new_labels(new: RecordT, old: RecordT | None = None) -> RecordT:
     return new
 
 
-async def _tell_of_silence(on_stall: OnStall) -> Never:
-    await distance.sleep(STALLED_AFTER_S)
+async def _tell_of_silence(on_stall: OnStall, answered: asyncio.Event) -> Never:
     while True:
-        on_stall("no answer from the ledger")
-        await asyncio.sleep(1.0)
+        answered.clear()
+        await first(distance.sleep(STALLED_AFTER_S), answered.wait())
+        while not answered.is_set():
+            on_stall("no answer from the ledger")
+            await asyncio.sleep(1.0)
 
 
 class _Write(msgspec.Struct, eq=False):
@@ -187,6 +189,8 @@ class _Draft:
         self.expected: dict[str, int] = {}
         self.values: dict[str, Any] = {}
         """None removes the key."""
+        self.generation: int | None = None
+        """The mirror's, if it rests on more of that copy than a transaction could compare."""
         self._fetch, self._decoded = fetch, decoded
         self._read: dict[str, Entry | None] = {}
         self._holders: set[str] | None = None
@@ -380,6 +384,7 @@ class Registry:
 
     async def _unended(self, draft: _Draft) -> list[str]:
         """The draft holds only if no job is created or restarted meanwhile. Only a leader leaves any out."""
+        draft.generation = self._mirror.generation if self._mirror else None
         listed = await draft.read("unended", list[str])
         if listed is None:
             records, unreadable = await self.readable_jobs()
@@ -489,7 +494,10 @@ class Registry:
         ticket: Ticket | None = None,
         dataset: DatasetChange | None = None,
     ) -> JobRecord:
-        """Applies `change`, and any of a dataset, once for the token. If one raises, nothing is written."""
+        """Applies `change`, and any of a dataset, once for the token. If one raises, nothing is written.
+
+        A job stays ended if the queue is full. The token is then spent, so no later attempt restarts it.
+        """
 
         def bare(record: JobRecord) -> JobRecord:
             new = change(record)
@@ -510,7 +518,11 @@ class Registry:
                     found = await draft.read(own := f"datasets/{dataset[0]}", DatasetRecord)
                     draft.values[own] = _applied_once(dataset[1])(found or DatasetRecord.unused(dataset[0]))
                 if record.ended and not new.ended:
-                    draft.values["unended"] = list(dict.fromkeys([*await self._unended(draft), job]))
+                    others = [each for each in await self._unended(draft) if each != job]
+                    if len(others) < bounds.most_unended(new):
+                        draft.values["unended"] = [*others, job]
+                    else:
+                        new = replace(record, serial=new.serial, writes=new.writes)
                 draft.values[key] = record = new
             return record
 
@@ -854,26 +866,27 @@ class Registry:
             for key, value in values.items():
                 if value and key.startswith(LISTED):
                     self._decoded[key] = value, draft.values[key]
-            return await self._mirror.commit(draft.expected, values)
+            return await self._mirror.commit(draft.expected, values, draft.generation)
         if len(draft.expected) == 1 and (value := values[key := pending.key]):
             return bool(await self._ledger.swap(key, draft.expected[key], value))
         return bool(await self._ledger.commit(draft.expected, values))
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
-        return await self._retry_pages(lambda: self._timed(attempt()))
+        return await self._retry_pages(lambda: self._timed(attempt()), is_listing=False)
 
-    async def _retry_pages(self, attempt: Callable[[], Awaitable[T]]) -> T:
+    async def _retry_pages(self, attempt: Callable[[], Awaitable[T]], *, is_listing: bool = True) -> T:
         """Nothing tells a slow ledger from one without a majority, so its silence shows, but ends nothing.
 
         A listing's time is not that of one answer, and says nothing of the ledger's slowness.
         """
         if self._on_stall is None:
             return await self._insist(attempt)
-        on_stall = self._on_stall
+        on_stall, answered = self._on_stall, asyncio.Event()
         told = _tell_of_silence(
-            lambda why: on_stall(EARLIER_RELEASE if self._is_of_this_release is False else why)
+            lambda why: on_stall(EARLIER_RELEASE if self._is_of_this_release is False else why), answered
         )
-        return await first(self._insist(attempt), told)
+        with on_answers(lambda: answered.set() if is_listing and not self._failure else None):
+            return await first(self._insist(attempt), told)
 
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         failure = LedgerUnavailable("the ledger is unavailable (no answer in time); any write may yet land")

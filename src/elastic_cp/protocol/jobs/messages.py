@@ -54,7 +54,8 @@ class Overview(msgspec.Struct, frozen=True):
     """Jobs whose files nodes hold, and which the ledger does not know since it went back."""
     troubles: tuple[str, ...]
     """The leader's duties that fail."""
-    datasets: tuple[DatasetState, ...] = ()
+    datasets: tuple[DatasetState, ...] | None = None
+    """None until it has read the ended jobs, which may hold erased labels."""
 
 
 class GetOverview(Request[Overview], frozen=True):
