@@ -6,7 +6,6 @@ import pytest
 
 from elastic_cp.client.api.statuses import look_at
 from elastic_cp.protocol.nodes.busy_cores import LONGEST_EXCUSE_S
-from tests.simulation.checkers import Violation
 from tests.simulation.scenarios import followers, play, stalled, training
 from tests.simulation.world import World
 
@@ -73,7 +72,7 @@ def test_nodes_that_wait_for_a_core_cause_no_stall_and_no_election(chosen):
     assert_calm(local_cluster(), trouble)
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [*range(4), 7, 11])
 def test_nor_do_all_if_each_gets_a_core_only_now_and_then(seed):
     async def trouble(world):
         await asyncio.wait(
@@ -118,7 +117,6 @@ def test_a_machine_that_waits_for_cores_is_no_stall_to_a_leader_on_another_host(
     assert_calm(World(0), trouble)
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="busy-cores-make-stalls-false-or-late")
 def test_a_paused_node_shows_in_time_while_the_leader_waits_for_a_core():
     async def story(world):
         job, paused = await in_a_tree(world), leaves(world)[0]

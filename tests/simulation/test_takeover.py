@@ -87,10 +87,7 @@ def test_a_silent_leader_is_replaced_within_the_stated_time(machines, nodes, los
     play(story, World(seed, machines, nodes, width=4 if machines == 16 else None))
 
 
-@pytest.mark.parametrize(
-    "before_s",
-    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="it is given up after 4.5 s"))],
-)
+@pytest.mark.parametrize("before_s", [2, 0])
 def test_a_node_that_is_paused_just_before_a_takeover_is_not_waited_for_a_whole_patience(before_s):
     """Only a node of its own machine misses it, and the new leader has never heard it."""
 

@@ -53,7 +53,7 @@ MOST_OVERTAKING_RENEWALS = 40
 DEAF_WAIT = 4.0
 """In patiences, for a node that nobody could follow. By then one of another machine has taken the lease."""
 TERMS_TO_FIND_A_MAJORITY = 4
-CANDIDATES_CHANCE_S = 60.0
+CANDIDATES_CHANCE_S = 30.0
 """Without a fit leader for so long, they may all be cut off from the ledger, and other nodes not."""
 ASK_CANDIDATE_S = 1.0
 READ_HOSTS_EVERY_S = 2.0
@@ -151,7 +151,7 @@ class Election:
                 if self._calm_for_s():
                     return None
                 due_in_s = self._due_in_s(now() - watched_since - stagger_s)
-                if due_in_s <= 0:
+                if due_in_s <= 0 and not following.excuses_leader():
                     mine = Lease(self._me, self._next_term(lease))
                     if claimed := await self._registry.claim_lease(mine, revision):
                         return mine, claimed, (lease, revision)

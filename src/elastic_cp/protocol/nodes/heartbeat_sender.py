@@ -115,6 +115,11 @@ class Following:
             return 0.0
         return max(0.0, INTERVAL_S + GRACE_S - self.silent_s)
 
+    def excuses_leader(self) -> bool:
+        """Its silence may have passed while this node got no core either, and so could not ask the kernel."""
+        is_silent = self.silent_s > INTERVAL_S + GRACE_S
+        return self.lease is not None and is_silent and self._excuse(self.lease.leader.address, 0.0)
+
     def follow(self, lease: Lease | None) -> None:
         if lease != self.lease:
             self.lease, self.failure, self._heard_at = lease, None, now()

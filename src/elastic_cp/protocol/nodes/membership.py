@@ -10,7 +10,7 @@ A group whose heartbeats come on time and bring no news is steady, and costs as 
 import functools
 import logging
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -113,6 +113,8 @@ class Membership:
         self.takes_over = False
         """From a leader that it followed. A node that it has yet to hear is then not just starting."""
         self._ticked_at = now
+        self._ticks = deque([(-math.inf, -math.inf)])
+        """The time and the clock of each, from the last that is over SUSPECT_AFTER_S ago."""
         self._awake_from = self._excused_at = -math.inf
         self._set_aside_at = 0.0
         self._harmless = (0.0, 0.0)
@@ -265,6 +267,9 @@ class Membership:
     def tick(self, now: float) -> None:
         passed_s, self._ticked_at = now - self._ticked_at, now
         self.clock += (step_s := min(passed_s, 2 * TICK_S))
+        self._ticks.append((now, self.clock))
+        while self._ticks[1][0] <= now - SUSPECT_AFTER_S:
+            self._ticks.popleft()
         self._note_harmless(passed_s)
         if passed_s > ASLEEP_AFTER_S:
             log.info("the leader stood still for %.1f s", passed_s)
@@ -285,7 +290,8 @@ class Membership:
                 # Behind a silent node of another host, it may yet be finding its way to the leader.
                 is_at_fault = is_missed or hosts.get(presence.voucher) == presence.member.host
                 is_spared = is_at_fault and self._can_spare(presence.member)
-                holds_all_up = self.takes_over and presence.alive is None
+                is_unheard = presence.alive is None or (is_at_fault and presence.heard_at < TICK_S)
+                holds_all_up = self.takes_over and is_unheard
                 grounds = 0 if congested else is_missed + (is_spared or holds_all_up)
                 if silent_s >= (self._allowed_s(SILENCES_S[grounds]) if grounds else patience_s):
                     self._lose(presence, f"silent for {silent_s:.1f} s" + ", also to a neighbour" * is_missed)
@@ -320,8 +326,10 @@ class Membership:
         return [presence.member for presence in self._watched.values() if presence.alive is None]
 
     def suspects(self) -> list[Member]:
-        """Nodes that are silent and not given up yet."""
-        return self.silent_for(min(SUSPECT_AFTER_S, max(self.clock - self._awake_from, ROUND_S)))
+        """Those that are silent, also in the time that the leader has missed, and not given up yet."""
+        is_crowded = self.clock - self._excused_at < SUSPECT_AFTER_S
+        since = -math.inf if is_crowded else max(self._awake_from, self._ticks[0][1])
+        return self.silent_for(min(SUSPECT_AFTER_S, max(self.clock - since, ROUND_S)))
 
     def may_be_down(self) -> bool:
         """Whether a node has missed a heartbeat."""

@@ -31,6 +31,7 @@ class Root:
         """When the ledger should next show that this node has the lease."""
         self.stood_still_s = 0.0
         """For how long this node has not run since then. That is no silence of the ledger's."""
+        self._ticked_at = math.inf
         self.holds_until = -math.inf
         """Until when it defends the lease even if it hears only a minority."""
         self.ledger_hosts = b""
@@ -47,6 +48,15 @@ class Root:
         self._heard = Heard()
         self._inherited = tree.Tree()
         """The last leader's."""
+
+    @property
+    def unrenewed_s(self) -> float:
+        """For how long this node has run without the ledger's word."""
+        return now() - self.renewal_due_at - self._stood_still_s()
+
+    def _stood_still_s(self) -> float:
+        """Also just after waking, when requests are answered before the next tick."""
+        return self.stood_still_s + max(0.0, now() - max(self._ticked_at, self.renewal_due_at) - 2 * TICK_S)
 
     def is_in_a_minority(self) -> bool:
         """The leader that a split surprises sets itself aside, before it has given the others up."""
@@ -83,9 +93,8 @@ class Root:
             while True:
                 self._complaints.clear()
                 self._probe_the_doubtful()
-                slept_at = now()
                 await asyncio.sleep(TICK_S)
-                self.stood_still_s += max(0.0, now() - max(slept_at, self.renewal_due_at) - 2 * TICK_S)
+                self.stood_still_s, self._ticked_at = self._stood_still_s(), now()
                 members.tick(now())
                 self.vanishings.tick(self.tree)
                 members.mend_cuts(self._lease.leader)
@@ -153,8 +162,7 @@ class Root:
             successor=is_aside or is_next,
             candidates=self.candidates,
             ledger_hosts=self.ledger_hosts,
-            fit_to_lead=now() - self.renewal_due_at < members.patience_s
-            and not (members.is_aside(me) or may_hold_more),
+            fit_to_lead=self.unrenewed_s < members.patience_s and not (members.is_aside(me) or may_hold_more),
             catalog="" if receiver in members.twins else self._catalog(),
             refuses=receiver.incarnation if receiver and members.refuses(receiver) else "",
             places=self._places if self._places.version not in ("", places) else None,
