@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.model.paging.pool import Page, Pool, Writer
 from elastic_cp.tensor.bindings import fresh_bytes
@@ -200,6 +201,8 @@ class FileWriter:
         """A column with one of the `tables` is stored as its entries there."""
         self._tiles.append((*ends_of(rows.labels), rows.size, rows.value_type))
         self.rows += rows.size
+        if self.rows >> 32:  # Its sums, and the places of its cancelled rows, have 32 bits.
+            raise InputError("a few labels have over 4 billion rows in one week; sum them, and use --value")
         self._labels += len(rows.labels)
         tables, narrow, packed = {**self._numbers, **tables}, {}, dict[int, tuple[Array, int, int]]()
         for at, own in enumerate(columns):

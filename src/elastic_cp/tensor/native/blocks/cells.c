@@ -223,7 +223,7 @@ VECTORISED __attribute__((noinline)) static void write_counts(Opening *opening, 
     opening->count += count;
 }
 
-/* As `sum_repeats` for narrow counts whose sum has 32 bits, without a branch for each row. */
+/* As `sum_repeats` for narrow counts whose sum has 31 bits, without a branch for each row. */
 INLINE void sum_counts(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
     Place place = layout->fields[VALUE];
     int64_t before = opening->count;
@@ -256,7 +256,7 @@ INLINE void sum_counts(Opening *opening, const Layout *layout, const uint64_t *k
 
 INLINE void write_cells_of(Opening *opening, const Layout *layout, const uint64_t *keys, int64_t rows, int words) {
     Place place = layout->fields[VALUE];
-    if (are_narrow_counts(opening, layout) && rows * (place.base + place.mask) <= UINT32_MAX)
+    if (are_narrow_counts(opening, layout) && rows * (place.base + place.mask) <= INT32_MAX)
         return sum_counts(opening, layout, keys, rows, words);
     int type = layout->value_type;
     uint64_t needs_sums = 0, magnitude = low_bits(8 * type - (type >= FLOAT32)), cell = layout->cell_masks[0];
