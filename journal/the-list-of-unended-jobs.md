@@ -53,4 +53,4 @@ After a write that did not come from the leader, it compares all keys again befo
 
 **A cost that a test found.** The list added two serial reads to a submission without a leader. Where a read took 4.2 s and no write succeeded, the command ended after 46 s, where 38 are allowed. Those reads now go side by side.
 
-At first a batch's reads went side by side too, which only tests make without a leader. That moved the nodes' regular sweep of all jobs into the 20 s that `test_the_history_costs_an_idle_leader_no_listing_and_a_node_no_question` watches, and it failed. So that test depends on the phase of a sweep that is by design. It was left as it is, and should be made to wait for the sweep.
+At first a batch's reads went side by side too, which only tests make without a leader. That moved the nodes' regular sweep of all jobs into the 20 s that `test_the_history_costs_an_idle_leader_no_listing_and_a_node_no_question` watches, and it failed. So that test depended on the phase of a sweep that is by design. Its successor watches 59 s twice: with the regular sweep and audit switched off it allows no listing and no question, and with them one of each.

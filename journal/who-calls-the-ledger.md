@@ -44,4 +44,4 @@ If the leader and its candidates could not reach the ledger while other nodes co
 
 Those nodes speak to the leader directly, in the tree of heartbeats only. On a large cluster they are the ones that get no block, so the next leader often has none either.
 
-The minute is left where the ledger's hosts run no nodes, and a fault cuts six machines in all zones off from them while it spares others.
+The wait is left where the ledger's hosts run no nodes, and a fault cuts six machines in all zones off from them while it spares others. It is now half a minute, and [is a choice](what-failures-must-cost.md).

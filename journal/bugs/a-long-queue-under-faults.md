@@ -1,6 +1,6 @@
 # A long or full queue fails under one fault
 
-Status: open in part. Restarted jobs can pass the bound, and the rest is fixed.
+Status: fixed.
 Cases: limits-2, limits-3, limits-4
 
 **Found by** a model-run test of 94699a4e, on real processes.
@@ -22,7 +22,19 @@ Cases: limits-2, limits-3, limits-4
 | A count that every job's end lowers | All ends would write one key, so no two could share a transaction. |
 | The leader enters every refused id as deleted | A crowd that is being refused would write to the ledger as fast as it can ask. |
 
-**Cost.** A submission also writes the list, which has up to 1,100 ids. **A restart is not refused,** so restarted jobs can pass the bound. They count against later submissions.
+**Cost.** A submission also writes the list, which has up to 1,100 ids.
+
+## A restart passed the bound
+
+It now counts the list as a submission does. It too may have a second attempt on its way, so a refusal must be final. The transaction therefore writes the request's token into the record and leaves the job ended, and a later attempt finds its token spent. That costs one write for each refused restart. The refusal always says to try again in 10 s.
+
+## The list could lose a restarted job
+
+**Found by** a model's reading of `shorten_the_list`, and then shown in the simulator. The job stayed `queued` in the ledger, but was missing from the list. So it did not count against the bound or show in a listing without a leader, and a new leader found it only with the ended jobs.
+
+**Cause.** The leader drops the jobs that have ended by its copy, and its transaction compared only the list. After a client's own write it could read the new list beside the old record. If it then learnt of the new head before it committed, nothing in the transaction was out of date. Every submission drops jobs in the same way.
+
+**Fix.** A transaction that rests on the copy names the copy's generation, and fails if another has written since. Comparing a thousand records instead would pass etcd's 128 operations.
 
 ## One failure of the leader stopped a long queue
 

@@ -1,19 +1,19 @@
 # With twelve nodes a core and full links, a stall can be false or late
 
-Status: open.
+Status: open in part. A starved node on another host than the leader's still shows as a stall.
 Cases: cluster 20
 
 **Found by** [independent testing of the budget](../full-links.md#the-last-form-of-the-budget-tested) (model-run): a false stall of 6 s with 48 nodes on four cores.
 With 36 nodes on three cores, a real fault [once showed](a-fault-on-full-links-shows-late.md) after 6.1 s.
 
-**What was tried.** Nodes [ask their kernel](../crowded-hosts.md) whether a silent node waits for a core. That mends [the false stalls within one host](nodes-that-waited-for-a-core-were-taken-for-lost.md). The runs on full links were not repeated. Two cases remain in the simulator:
+**What was tried.** Nodes [ask their kernel](../crowded-hosts.md) whether a silent node waits for a core. That mends [the false stalls within one host](nodes-that-waited-for-a-core-were-taken-for-lost.md). The runs on full links were not repeated. Two cases remained in the simulator, of which the second [is now fixed](#the-causes-traced):
 
 | Case | Why |
 |---|---|
 | A node of another host than the leader's gets no core for over 3 s, and the job stalls. | From outside it cannot be told from a paused node, which must show within 5 s. A process of its host could tell, if that got a core. |
 | A paused node shows after more than 5 s, if the leader gets a core only every 1.2 to 1.8 s. | The leader counts at most 0.5 s of silence for each of its turns, since heartbeats may be waiting unread. |
 
-**Tests.** The two expected failures of `tests/simulation/test_busy_cores.py`.
+**Tests.** `tests/simulation/test_busy_cores.py`, where the first is an expected failure.
 
 ## When every node gets a core only now and then
 
@@ -33,4 +33,18 @@ False stalls within one host are rarer, but not gone. `test_nor_do_all_if_each_g
 
 **Fix.** The leader leaves out the time for which it stood still (`Root.stood_still_s`), as it does for a node's silence. Elections are unchanged, and so is a leader that runs at least every 0.5 s. One that runs more rarely takes longer to blame the ledger for a missing renewal. Seed 3 is the test; the fix was not tried on real processes.
 
-**Still open.** Of the 35 failures, 20 say "no answer from the coordinator", 13 say "the coordinator was lost", one blames the ledger, and one has a needless election. Their causes were not traced. Seed 7 is the first. Any change of timing can move one of them into the test's four seeds, so compare rates before blaming a commit.
+## The causes, traced
+
+Each failing seed was traced to the moment at which a candidate found the lease due.
+
+| Cause | Fix | Failures in seeds 0 to 103 |
+|---|---|---|
+| Before | | 35, as above |
+| A candidate that had itself got no core counted that time as the leader's silence, and took the lease before it had asked the kernel. | It asks just before it claims. | 11 |
+| A leader that had just woken called itself unfit, since its last renewal was old. | Its own standstill does not count, also before its next tick. | 3 |
+
+In two of the three a client's wait outlasted the 30 s that it excuses. In the third the leader stood still while it confirmed its copy of the ledger, and blamed the ledger. Seeds 7 and 11 have joined the test.
+
+**The late stall.** The leader's clock counts at most 0.5 s a turn, so 3 s took six turns. A node is now suspected once it has missed two whole turns and 3 s of real time, unless some node has lately been excused. Giving a node up still goes by the leader's own clock.
+
+None of this was tried on real crowded hosts.
