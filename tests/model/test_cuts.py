@@ -140,7 +140,7 @@ def test_the_final_center_has_whole_counts_though_the_last_period_saw_only_some_
 
 
 def test_the_check_of_labels_allows_nothing_for_a_cut(monkeypatch):
-    monkeypatch.setattr(poisson.Held, "can_close", True)
+    monkeypatch.setattr(poisson.Held, "is_partial", False)
     with pytest.raises(checks.FailedCheck, match="on other labels"):
         stopped_after(4, Settings(rank=RANK, period=1, batch=200))
 

@@ -96,7 +96,7 @@ def test_the_starting_steps_on_a_replicated_long_mode_end_when_the_time_is_up(lo
     job = Job(tensor(grid=(2, 2, 1)), Settings(rank=4, loss=loss), searchers=0, entry_s=1e-6)
     job.controller.keep_to(5.0, 0.0, 0.0)
     assert job.run().verdict is Verdict.STOPPED and not job.setbacks
-    assert job.exchanges == 2 and np.isfinite(job.fit())
+    assert job.exchanges == 2 + (loss == "poisson") and np.isfinite(job.fit())
 
 
 @pytest.mark.parametrize("final", [False, True])

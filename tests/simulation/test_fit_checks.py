@@ -68,8 +68,9 @@ def test_a_wrong_total_fails_the_job(plant, scale):
 
 
 def test_columns_that_do_not_sum_to_one_fail_the_job(plant):
-    """Under `average` no label's total is exact."""
+    """Also if the blocks' check of labels has let them pass."""
     scales = np.float32([1, 0.99, 1 / 0.99])
+    plant(PoissonReplica, "_check_labels")(lambda *_: None)
     plant(center, "_merge_counts")(lambda merge, *arguments: merge(*arguments) * scales[arguments[2]])
     assert_fails("miss a sum of 1", method="average")
 

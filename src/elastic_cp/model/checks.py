@@ -35,13 +35,14 @@ def rounding_of_counts(problem: Problem, busiest: float = 1.0) -> float:
 
 
 def require_labels(
-    mode: int, fitted: Array, observed: Array, total: float, unsure: float, rounding: float
+    mode: int, fitted: Array, observed: Array, total: float, unsure: float, rounding: float, *, fills: bool
 ) -> None:
     """EM divides each count among the components, so whole passes leave every label its observed total.
 
-    Up to `unsure` counts may be missing, and as many spare.
+    Up to `unsure` counts may be missing, and as many spare. A fit that `fills` unknown cells adds more.
     """
-    astray = max(np.maximum(sign * (fitted - observed) - rounding * observed, 0).sum() for sign in (-1, 1))
+    signs = (-1,) if fills else (-1, 1)
+    astray = max(np.maximum(sign * (fitted - observed) - rounding * observed, 0).sum() for sign in signs)
     if astray > STRAY * total + unsure:
         raise FailedCheck(f"mode {mode} has {astray:.6g} of {total:.6g} counts on other labels")
 

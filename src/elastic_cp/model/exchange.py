@@ -29,7 +29,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """With `barrier`: propose the block's whole part of the center, and not the change in that part."""
     closes: bool = False
     """With `anew`: propose the block's counts as they stand, so that the final shared rows are their sum. A
-    worker that has not yet counted its block, or whose latest pass ended early, completes a pass first."""
+    worker whose counts are not those of a whole pass completes one first."""
     refit: bool = False
     """Fit every row of the slice mode, and leave the other modes alone. The passes do not apply."""
     final: bool = False
@@ -124,8 +124,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     mass: np.ndarray | None = None
     """Poisson: what the proposal adds to each component's count."""
     unsure: float = 0.0
-    """Poisson, with `anew`: at most so many of the block's counts are missing at some labels, or
-    spare at others, since samples or the model stand in for them. None are after a whole pass."""
+    """Poisson: so many of the block's counts are on other labels, since it has rescaled their columns."""
+    is_partial: bool = False
+    """Poisson: whether a sample or the model stands in for some of its counts."""
     spread: float = 0.0
     """Poisson: the squared distance from the period's start to where the block alone would go."""
     moved: float = 0.0

@@ -166,12 +166,12 @@ class Epoch:
     @property
     def is_summed(self):
         problem = msgspec.convert(self._problem, Problem)
-        return problem.settings.is_poisson and problem.settings.method == "elastic"
+        return problem.settings.is_poisson and not problem.assigning
 
     def is_built_anew(self, step):
         """Whether the latest step that moved the shared rows took whole counts from every block."""
         if step == self._first:
-            return not step or any(step in each._steps and each.is_built_anew(step) for each in self._earlier)
+            return any(step in each._steps and each.is_built_anew(step) for each in self._earlier)
         if self._plan(step, "refit"):
             return self.is_built_anew(self._before(step))
         return self._plan(step, "anew") and len(self._blocks_of(step)) == self.blocks

@@ -8,9 +8,8 @@ Every loss and method takes one route:
     TRAIN    local steps, and exchanges with the center        converged, or out of time       FINISH
     FINISH   fit the slice mode to the final shared rows       after one step                the verdict
 
-While `elastic` trains on counts, the center is a running sum of differences. So a closing step comes before
-every last refit. It waits for all blocks, and builds the shared rows anew from the counts of each. A pass
-that is likely to be the last does that itself.
+Under `poisson`, a closing step comes before every last refit. It waits for all blocks, and builds the shared
+rows anew from a whole pass's counts of each. It is left out if the step before has done just that.
 
 In TRAIN, each round of progress estimates leads to one of these:
 
@@ -384,6 +383,8 @@ class Controller:
         if self.plan.refit:
             self._refit_s = took_s / 2
             return now + self._refit_s >= self._deadline
+        if self.plan.share < 1:  # The closing step will be a whole pass.
+            return now + took_s + 2 * took_s / self.plan.share >= self._deadline
         return now + took_s + (self._refit_s or took_s) >= self._deadline
 
     def _timed(self, plan: Plan, now: float) -> Plan:
@@ -539,8 +540,8 @@ class Controller:
 
     def _last_plan(self, *, look: bool = False) -> Plan:
         """The last refit, or first the closing step. In TRAIN, that refit may yet find more to gain."""
-        memory, is_summed = self._memory, self._is_em and self._settings.method == "elastic"
-        if is_summed and memory.passes and not (memory.mass or look):
+        memory = self._memory
+        if self._loss.by_counts and not (memory.mass or look or self._problem.assigning):
             plan = replace(self._common_plan(), barrier=True, anew=True, progress_estimate=False)
             return replace(plan, closes=True, pull=self._pull())
         plan = replace(self._refit_plan(final=True), mass=memory.mass, unsure=memory.unsure)
@@ -581,7 +582,7 @@ class Controller:
         if self._is_em:
             checks.require_no_deficit(after, problem.totals.total, "a component's count")
         self._running.mass = np.maximum(after, LEAST_MASS * problem.totals.total)
-        is_built = plan.anew and (plan.closes or not tally.unsure or self._settings.method != "elastic")
+        is_built = plan.anew and (plan.closes or not tally.is_partial)
         self._memory.mass = tuple(self._running.mass.tolist()) if is_built else ()
         self._memory.unsure = tally.unsure
         return Rule(anew=plan.anew, mass=np.array([before, self._running.mass]))
@@ -706,7 +707,7 @@ def barriers_in(memory: bytes) -> int | None:
 
 def check_final(problem: Problem, memory: bytes, sums: np.ndarray) -> None:
     """`sums` are those of the final version's columns, by mode."""
-    if (mass := _recall(memory).mass) and problem.settings.method != "tied":  # That keeps no sum of counts.
+    if mass := _recall(memory).mass:
         checks.require_totals(problem, sums, np.array(mass))
 
 

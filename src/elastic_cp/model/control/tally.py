@@ -42,6 +42,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """The entries of the blocks whose new workers gave their first estimate. The change lacks their gain."""
     unsure: float = 0.0
     squares: tuple[float, ...] = (0.0, 0.0, 0.0)
+    is_partial: bool = False
 
     def before(self, turn: int | None) -> ProgressEstimate | None:
         """The part of the change that is of turns before this one, or the tally's own."""
@@ -70,6 +71,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
             sum(term.restarted for term in terms),
             sum(term.unsure for term in terms),
             tuple(map(sum, zip(*(term.squares for term in terms), strict=True))),
+            any(term.is_partial for term in terms),
         )
 
 
@@ -113,6 +115,7 @@ class Tallier:
             restarted=whole * is_first,
             unsure=report.unsure,
             squares=report.squares,
+            is_partial=report.is_partial,
         )
 
 

@@ -55,10 +55,3 @@ class Anchor(NamedTuple):
             counts.append(rows * (whole.sum(axis=1) / (rows.sum(axis=1) + UNSEEN))[:, None])
         mass = column_sums(min(counts, key=len))
         return [mixed((rows, mass / (column_sums(rows) + UNSEEN))) for rows in counts]
-
-    def unsure_part(self, estimate: list[Array]) -> float:
-        """Of the counts: the most that the estimate lacks at the labels of any mode."""
-        totals = [
-            (one.sum(axis=1), other.sum(axis=1)) for one, other in zip(self.whole, estimate, strict=True)
-        ]
-        return max(float(np.maximum(real - own, 0).sum() / (real.sum() + UNSEEN)) for real, own in totals)

@@ -120,17 +120,12 @@ class Held(NamedTuple):
 
     counts: Counts
     """By mode."""
-    unsure: float = 1.0
-    """As in a `Report`, but as a part of them."""
+    is_partial: bool = True
+    unsure: float = 0.0
+    """Both as in a `Report`."""
     is_inherited: bool = False
-    is_partial: bool = False
-    """Whether a period that ended within a pass has a part in them."""
     cut: CutPass | None = None
     """The latest period, if it was one. A closing step completes it."""
-
-    @property
-    def can_close(self) -> bool:
-        return bool(self.counts) and not (self.is_inherited or self.is_partial)
 
 
 class PoissonReplica:
@@ -180,7 +175,7 @@ class PoissonReplica:
 
     @counts.setter
     def counts(self, counts: Counts) -> None:
-        self.held = Held(counts, 0.0, is_inherited=True)
+        self.held = Held(counts, is_inherited=True)
 
     def begin_from(self, own: Array) -> None:
         self._unproposed = own
@@ -197,11 +192,13 @@ class PoissonReplica:
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
         mode, starts, settings = self._block.slice_mode, self._block.starts, self._settings
-        if plan.closes and self.held.can_close:
+        if plan.closes and not self.held.is_partial:
             whole = [Proposal(self.counts[n]) if n in self.counts else None for n in range(len(factors))]
-            return whole, Report(stride=0.0, mass=self._mass_of(whole), unsure=self._unsure_counts(plan))
+            return whole, Report(stride=0.0, mass=self._mass_of(whole), unsure=self.held.unsure)
         if counts_afresh := plan.closes or self.held.is_inherited:  # Nothing of a guess may stay.
             plan, settings = replace(plan, share=1.0), replace(settings, period=None)
+            if settings.method != "elastic":
+                settings, self._tied = replace(settings, method="sync", batch=None), []
         anchor = self._anchor if plan.estimated else None
         # A share is the last slices, since the first are estimated and must not be known by heart.
         first_slice = self._first_of_the_last(self._sampled_part if anchor else plan.share)
@@ -276,20 +273,23 @@ class PoissonReplica:
         if anchors:  # The pass ends where the sample begins.
             self._kernel.seek(0)
             budget.spare(counted)
-        resumed, cut = self.held.cut if plan.closes else None, None
+        resumed, cut, unsure = self.held.cut if plan.closes else None, None, 0.0
         if resumed:
             self._kernel.seek(resumed.next_slice)
             budget.spare(resumed.entries)
 
         def completed(seen: list[Array]) -> list[Array]:
-            nonlocal cut
+            nonlocal cut, unsure
             if anchors or resumed:
                 seen = list(map(np.add, seen, resumed.counts if resumed else sampled))
             elif plan.brief and plan.share == 1 and budget.done < entries:
                 cut = CutPass([each.copy() for each in seen], budget.done, self._kernel.cursor)
             if anchors and not stopped():
                 self._anchor = Anchor([each.copy() for each in seen], sampled, self._sampled_part)
-            return self._completed(start, own, seen, observed)
+            full = self._completed(start, own, seen, observed)
+            if anchor or self._block.mask:
+                unsure = self._lacking(full, anchor.whole if anchor else seen)
+            return full
 
         if anchor:
             counts, looseness, weight = completed(anchor.estimate(sampled)), 0.0, 1.0
@@ -297,7 +297,9 @@ class PoissonReplica:
         elif plan.mass and self._total:
             counts, looseness, weight = self._pass_twice(plan, budget, center, start, own, stopped), 0.0, 1.0
         else:
-            counts, looseness, weight = self._run_period(plan, budget, start, own, observed[1:], completed)
+            counts, looseness, weight = self._run_period(
+                settings.method, plan, budget, start, own, observed[1:], completed
+            )
         self._unobserved = self._complete_replicated(start, own)
         self._started = self._sampled(start.shared)
         is_cut = plan.brief and not plan.anew and budget.done < entries
@@ -306,10 +308,12 @@ class PoissonReplica:
         spread = _distance(self._started, self._sampled(counts), center.own_sums) + self._noise
         self._make_room()
         is_afresh = counts_afresh and budget.done >= entries
-        unsure = anchor.unsure_part(counts) if anchor else self._unsure_part(plan, budget.passes)
-        is_partial = bool(budget.passes % 1) or (self.held.is_partial and weight < 1 and not is_afresh)
-        proposals = self._propose(plan, start, counts, own, 1.0 if is_afresh else weight, unsure)
-        self.held = Held(self.counts, self.held.unsure, counts_afresh and not is_afresh, is_partial, cut)
+        part = 1.0 if is_afresh else weight
+        is_partial = plan.share < 1 or bool(budget.passes % 1) or settings.method in ("average", "tied")
+        is_partial |= part < 1 and (self.held.is_partial or plan.anew)
+        unsure = part * unsure + (1 - part) * self.held.unsure
+        proposals = self._propose(plan, start, counts, own, part)
+        self.held = Held(self.counts, is_partial, unsure, counts_afresh and not is_afresh, cut)
         mass = self._mass_of(proposals)
         budget.spend(-resumed.entries if resumed else 0)  # Those were reported with their own period.
         if plan.keeps_rows or anchor:
@@ -324,34 +328,32 @@ class PoissonReplica:
             finite=bool(np.isfinite(mass).all()),
             progress_estimate=progress_estimate,
             mass=mass,
-            unsure=self._unsure_counts(plan) if plan.anew else 0.0,
+            unsure=unsure,
+            is_partial=is_partial and self._total > 0,
             spread=spread,
             moved=moved,
         )
 
-    def _unsure_part(self, plan: Plan, passes: float) -> float:
-        """The most of a period's counts that can be missing from their labels."""
-        if self._settings.method not in ("elastic", "sync") or plan.share < 1:
-            return 1.0
-        return 0.0 if passes % 1 == 0 else 1.0 if plan.mass else 1 / math.ceil(passes)
-
-    def _unsure_counts(self, plan: Plan) -> float:
-        """No part of a pass may close the center, so the check allows nothing for one."""
-        if not (lacking := self.held.unsure * self._total) or (plan.closes and self.held.is_partial):
-            return 0.0
-        held = min((self.counts[mode] for mode in self._shared_modes), key=len)
-        return lacking + max(float(self._sums(held).sum()) - self._total, 0.0)  # A start may have any scale.
+    def _lacking(self, counts: list[Array], seen: list[Array]) -> float:
+        """The most that the labels of any mode have less than was seen of them."""
+        scale = self._scale_of(seen)
+        totals = [
+            (scale * one.sum(axis=1), other.sum(axis=1)) for one, other in zip(seen, counts, strict=True)
+        ]
+        scale = 1.0 if self._block.mask else scale
+        return max(float(np.maximum(real - scale * own, 0).sum()) for real, own in totals)
 
     def _check_labels(self, plan: Plan, factors: list[Array]) -> None:
         problem, total = self._problem, self._problem.totals.total
-        if not plan.mass or problem.is_masked or self._block.mask:  # Those count unobserved cells too.
+        if not plan.mass:
             return
         modes, margins = self._shared_modes, by_row(self._block, self._margins)
         busiest = max(self._margins[mode].max(initial=0) * problem.grid[mode] for mode in modes) / total
         rounding = checks.rounding_of_counts(problem, busiest)
+        fills = problem.is_masked or self._block.mask is not None
         for mode in set(modes).difference(problem.fixed):
             fitted = np.einsum("jr,r->j", factors[mode], np.array(plan.mass))
-            checks.require_labels(mode, fitted, margins[mode], total, plan.unsure, rounding)
+            checks.require_labels(mode, fitted, margins[mode], total, plan.unsure, rounding, fills=fills)
 
     def _note_progress(self, entries: int, is_cut: bool) -> None:
         """Periods that are cut short go on from each other, and so add up to passes."""
@@ -654,6 +656,7 @@ class PoissonReplica:
 
     def _run_period(
         self,
+        method: str,
         plan: Plan,
         budget: Budget,
         start: Start,
@@ -664,7 +667,7 @@ class PoissonReplica:
         """Returns the block's counts for each shared mode at any scale, the part of the way to them that the
         replica went before it was pulled back, and the part of the way that the center is to go.
         """
-        method, kernel = self._settings.method, self._kernel
+        kernel = self._kernel
         if not self._total:
             return completed([np.zeros_like(rows) for rows in start.shared]), 0.0, 1.0
         self._load_slices(start, own, INNER)
@@ -764,15 +767,14 @@ class PoissonReplica:
         return self._total and self._total / float(self._sums(min(counts, key=len)).sum())
 
     def _propose(
-        self, plan: Plan, start: Start, counts: list[Array], own: Array, weight: float, unsure: float
+        self, plan: Plan, start: Start, counts: list[Array], own: Array, weight: float
     ) -> list[Proposal | None]:
         """Moves the block's part of the center `weight` of the way to the counts, which it uses up."""
         mode = self._block.slice_mode
         proposals: list[Proposal | None] = [None] * (len(counts) + 1)
         scale = 1.0 if self._tied or self._block.mask else self._scale_of(counts)
         is_change, earlier = not (plan.anew or self._tied), self.counts
-        unsure = weight * unsure + (1 - weight) * (self.held.unsure if is_change else 1)
-        self.held = Held(dict(earlier), unsure)
+        self.held = Held(dict(earlier))
 
         def hold(each: int, new: Term, expected: Term, part: float) -> Term:
             """Returns what the block's new part takes the place of."""
