@@ -249,7 +249,7 @@ class Job:
                 self.controller.memory(),
                 np.array(sums),
             )
-        if decision.may_save:
+        if decision.may_save and not decision.is_tentative:
             self.saved = (self.center, self.controller.memory())
 
     def _merged(self, rule, proposals):

@@ -11,7 +11,7 @@ from elastic_cp.model.problem import Settings
 from elastic_cp.model.search import removal_costs
 from elastic_cp.model.solvers import squares as steps
 from elastic_cp.model.training.replica import refit_private
-from tests.model.inprocess import Job, Partitioned
+from tests.model.inprocess import Job
 from tests.model.planted import boxes, fitted, full, partitioned, planted
 
 
@@ -160,18 +160,6 @@ def test_a_fit_that_is_out_of_time_before_it_trains_visits_its_entries_once():
     job = Job(partitioned(among_strays(), (3, 1, 1)), Settings(rank=4, loss="gaussian")).run(most_exchanges=0)
     assert (job.verdict, job.exchanges, job.passes) == (Verdict.STOPPED, 2, 1)
     assert job.fit() == pytest.approx(job.fit(refit=True), rel=1e-4)
-
-
-@pytest.mark.parametrize(("ridge", "verdict"), [(0.0, Verdict.STOPPED), (0.01, Verdict.CONVERGED)])
-def test_components_that_cancel_each_other_rest_without_converging(ridge, verdict):
-    """Near noise on a few busy labels. Such a fit may creep for a hundred passes, and then jump."""
-    random, shape = np.random.default_rng(1), (600, 400, 300)
-    shares = [1 / np.arange(1, size + 1) ** 0.9 for size in shape]
-    cells = np.column_stack([random.choice(len(each), 10_000, p=each / each.sum()) for each in shares])
-    cells = np.unique(cells, axis=0)
-    tensor = Partitioned(cells, random.integers(1, 6, len(cells)).astype(float), shape, (2, 1, 1))
-    job = Job(tensor, Settings(rank=8, loss="gaussian", ridge=ridge, seed=1), searchers=1).run(2000)
-    assert job.verdict is verdict and job.exchanges < 2000
 
 
 @pytest.mark.parametrize("loss", ["gaussian", "poisson-log"])

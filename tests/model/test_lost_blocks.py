@@ -160,3 +160,19 @@ def test_a_restarted_blocks_first_estimate_spoils_the_next_round_if_its_step_end
     job.step()
     assert job.controller._progress_estimates.rounds[-1].step == 6
     assert job.controller._progress_estimates.residual == np.inf
+
+
+def test_a_fit_that_converges_while_a_block_is_away_does_not_end_before_that_has_made_a_pass(tensor):
+    job, counts = new_job(tensor), {}
+    while not job.controller.plan.closes:
+        job.step()
+        counts |= {block: job.replicas[block].counts for block in job._idle}
+    go_on(job, [3], counts)
+    job.controller._away = {3}
+    others = dict.fromkeys(set(range(BLOCKS)) - {3}, job.now)
+    assert job.controller.seal_at(others, job.now) == np.inf and job.controller.takes_late_blocks
+    job.controller.admit([3])
+    before = job.passes
+    job.step()
+    assert job.passes - before == pytest.approx(len(tensor.blocks[3].values) / tensor.totals.nnz)
+    assert job.run().verdict is Verdict.CONVERGED

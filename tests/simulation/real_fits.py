@@ -12,10 +12,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from elastic_cp.client.unknown import read_unknown
 from elastic_cp.model.problem import Settings
 from elastic_cp.protocol.access import export_files
 from elastic_cp.protocol.core.numerics import GENERALIZED_CP
 from elastic_cp.protocol.core.records import JobRecord, Spec
+from elastic_cp.tensor.factor_files import EarlierRows
+from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions
 from tests.model.planted import full
 from tests.simulation import counting, inputs, users
@@ -23,14 +26,25 @@ from tests.simulation.world import World
 
 SHAPE, RANK, MACHINES = (240, 16, 6), 3, 4
 PASS_S = 0.3
+OUTAGES = [{"station": station, "fare": station % 6, "weight": 0.5} for station in range(0, 16, 3)]
 
 
 @functools.cache
-def counts():
+def _planted():
     """Later riders are busier and ride elsewhere, so that blocks of ranges differ."""
     random, along = np.random.default_rng(0), np.linspace(0.05, 1, SHAPE[0])[:, None]
     riders = random.gamma(1, 40, (SHAPE[0], RANK)) * along ** np.arange(RANK) + 2
-    return random.poisson(full([riders, *(random.dirichlet([0.6] * size, RANK).T for size in SHAPE[1:])]))
+    patterns = [random.dirichlet([0.6] * size, RANK).T for size in SHAPE[1:]]
+    return patterns, random.poisson(full([riders, *patterns]))
+
+
+def counts():
+    return _planted()[1]
+
+
+def _earlier():
+    rows = (EarlierRows(Labels(np.arange(len(own))), own.astype(np.float32)) for own in _planted()[0])
+    return inputs.MODES, dict(zip(inputs.MODES[1:], rows, strict=True))
 
 
 @functools.cache
@@ -88,7 +102,7 @@ def totals(cells):
     return np.concatenate([np.moveaxis(cells, n, 0).sum(axis=(1, 2)) for n in range(len(SHAPE))])
 
 
-def fit(grid, faults=None, seed=0, time_limit=None, errors=None, **settings):
+def fit(grid, faults=None, seed=0, time_limit=None, errors=None, has_outages=False, assigns=None, **settings):
     """`faults(world, job)` runs beside the job, from the start of its training.
 
     Internal errors fail the test, unless there is a list for these `errors`.
@@ -98,14 +112,17 @@ def fit(grid, faults=None, seed=0, time_limit=None, errors=None, **settings):
         await users.assembled(world)
         spec = Spec(
             inputs=(folder(),),
-            options=InputOptions(modes=inputs.MODES),
+            options=InputOptions(
+                modes=inputs.MODES, unknown=read_unknown(OUTAGES, {}) if has_outages else None
+            ),
             settings=Settings(rank=RANK, **settings),
             known_folders=world.known_folders([folder()]),
             grid=grid,
             partition="ranges",
             time_limit_s=time_limit,
+            assigns=assigns,
         )
-        job = await world.control.submit(spec, ())
+        job = await world.control.submit(spec, (), _earlier() if assigns else None)
         if faults:
             await world.when(lambda seen: seen.name == "Work")
             await faults(world, job)

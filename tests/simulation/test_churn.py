@@ -40,7 +40,7 @@ async def amid_the_deliveries(world):
     return one
 
 
-async def lose_two_in_turn(world, lose_one=at_its_first_order):
+async def lose_two_in_turn(world, lose_one=at_its_first_order, shares=([1, 1],)):
     plans, read = requests(world, "Prepare"), defaultdict(dict)
 
     async def noting(node, request, shuffle=shuffler.Shuffler.shuffle):
@@ -58,7 +58,7 @@ async def lose_two_in_turn(world, lose_one=at_its_first_order):
     before, after = ({p.request.epoch.number: p.request.destinations for p in plans}[n] for n in (2, 3))
     heirs = Counter(after[block] for block in before if before[block] != after[block])
     lost = Counter(before.values())[other.member.address]
-    assert sorted(heirs.values()) == [1] * lost == [1, 1]
+    assert sorted(heirs.values()) in shares and heirs.total() == lost
     one.start()
     other.start()
 
@@ -67,6 +67,13 @@ async def lose_two_in_turn(world, lose_one=at_its_first_order):
 @pytest.mark.parametrize("lose_one", [at_its_first_order, amid_the_deliveries])
 def test_only_a_lost_nodes_pieces_are_read_again_and_its_blocks_are_built_on_several(seed, lose_one):
     play(lambda world: lose_two_in_turn(world, lose_one), fine_world(seed))
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("lose_one", [at_its_first_order, amid_the_deliveries])
+def test_heirs_share_as_evenly_as_can_be_where_the_blocks_outnumber_them(seed, lose_one):
+    (world := fine_world(seed)).limits.append((grid_choice, "FINE_BLOCKS_A_NODE", 4))
+    play(lambda world: lose_two_in_turn(world, lose_one, ([1, 1, 1], [1, 1, 2])), world)
 
 
 def test_chunks_of_one_piece_that_are_sent_again_in_any_order(plant):

@@ -7,7 +7,9 @@ from collections import defaultdict
 import numpy as np
 import pytest
 
-from elastic_cp.model.control.controller import REPLICATED_STARTING_STEPS
+from elastic_cp.model.control import audit, controller
+from elastic_cp.model.control.controller import REPLICATED_STARTING_STEPS, Controller
+from elastic_cp.model.training.poisson import PoissonReplica
 from elastic_cp.protocol.train import versions
 from elastic_cp.protocol.train.owner import Owner
 from tests.simulation import real_fits
@@ -48,8 +50,29 @@ async def lost(world, job):
         victim.start()
 
 
+async def lost_at_once(world, job):
+    followers(world)[0].kill()
+
+
 async def lost_in_the_last_save(world, job):
     await world.when(request("SaveShards"), lambda _: followers(world)[0].kill())
+
+
+def lost_at(plant, is_due):
+    """As the controller first makes such a plan."""
+
+    @plant(Controller, "step")
+    def watched(step, *arguments):
+        if is_due((decision := step(*arguments)).plan):
+            due.set()
+        return decision
+
+    async def lost_then(world, _):
+        await due.wait()
+        followers(world)[0].kill()
+
+    due = asyncio.Event()
+    return lost_then
 
 
 def assert_alike(faulted, wanted, allowed=0.005):
@@ -75,6 +98,11 @@ def test_counts_stay_on_their_labels(faults, grid, seed):
         (lost, (8, 1, 1), {"ridge": 1e-4}),
         (lost, (4, 1, 1), {"loss": "gaussian"}),
         (late, (4, 1, 1), {"loss": "negative-binomial"}),
+        (lost, (4, 1, 1), {"method": "tied"}),
+        (lost, (4, 1, 1), {"loss": "poisson-log", "ridge": 0.01}),
+        (lost, (8, 1, 1), {"has_outages": True}),
+        (paused, (4, 1, 1), {"has_outages": True}),
+        (lost, (4, 1, 1), {"has_outages": True, "loss": "gaussian"}),
     ],
     ids=lambda value: getattr(value, "__name__", None) or str(value),
 )
@@ -82,7 +110,20 @@ def test_other_methods_and_losses_end_as_without_faults(faults, grid, settings):
     assert_alike(real_fits.fit(grid, faults, **settings), clean(grid, **settings), 0.02)
 
 
-@pytest.mark.parametrize("settings", [{"absent": "unknown"}, {}], ids=str)
+@pytest.mark.parametrize("has_outages", [False, True])
+@pytest.mark.parametrize("faults", [lost_at_once, lost_in_the_last_save, paused])
+def test_riders_are_assigned_as_without_faults(faults, has_outages):
+    options = {"assigns": "rider", "has_outages": has_outages}
+    faulted, wanted = real_fits.fit(None, faults, **options), clean(None, **options)
+    assert faulted.record.state == "converged" and (faults is paused or faulted.record.epoch > 1)
+    np.testing.assert_allclose(faulted.cells, wanted.cells, rtol=1e-3, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{"loss": "poisson-log", "ridge": 0.01}, {"absent": "unknown"}, {"has_outages": True}, {}],
+    ids=str,
+)
 def test_rows_that_are_lost_in_the_last_save_are_fitted_again(settings, monkeypatch):
     monkeypatch.setattr(versions, "FIRST_SAVE_AFTER_S", 1e6)
     monkeypatch.setattr(versions, "LONGEST_GAP_S", 1e6)
@@ -116,3 +157,45 @@ def test_a_shard_that_a_step_does_not_touch_keeps_its_counts(plant):
     real_fits.fit((1, 4, 1), late)
     assert len(sums) > 2
     np.testing.assert_allclose(list(sums.values()), 1, atol=1e-4)
+
+
+@pytest.mark.parametrize("has_outages", [False, True])
+def test_a_block_that_is_lost_as_the_fit_converges_is_counted_afresh(plant, has_outages):
+    """Its heir's first exchange is the closing step, and what it has inherited is spoilt."""
+
+    @plant(PoissonReplica, "train")
+    def spoilt(train, replica, plan, *arguments):
+        if plan.closes:
+            closes.set()
+        if is_heir := plan.closes and replica.held.is_inherited:
+            replica.counts = {mode: rows[::-1].copy() for mode, rows in replica.counts.items()}
+        proposals, report = train(replica, plan, *arguments)
+        if is_heir:
+            passes.append(report.passes * bool(report.entries))
+        return proposals, report
+
+    async def lost_then(world, _):
+        await closes.wait()
+        followers(world)[0].kill()
+
+    passes, closes = [], asyncio.Event()
+    plant(Controller, "_may_guess")(lambda *_: False)
+    faulted = real_fits.fit((8, 1, 1), lost_then, has_outages=has_outages)
+    assert set(passes) == {1.0}
+    assert_alike(faulted, clean((8, 1, 1), has_outages=has_outages))
+
+
+@pytest.mark.parametrize("grid", [(4, 1, 1), (2, 2, 1)])
+@pytest.mark.parametrize("moment", ["marks", "returns", None])
+def test_an_audit_that_loses_its_rest_begins_again(plant, monkeypatch, moment, grid):
+    @plant(audit.Audit, "__init__")
+    def counted(begin, *arguments):
+        audits.append(begin(*arguments))
+
+    audits, wanted = [], clean(grid, loss="gaussian")
+    monkeypatch.setattr(controller, "is_degenerate", any)
+    monkeypatch.setattr(audit, "HORIZON", 12)
+    faults = moment and lost_at(plant, lambda plan: getattr(plan, moment))
+    audited = real_fits.fit(grid, faults, loss="gaussian")
+    assert len(audits) == 1 + bool(moment) and not audited.record.latest.repeats
+    assert_alike(audited, wanted, 0.02 if moment else 1e-3)

@@ -39,6 +39,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     That tells whether the last refit is due.
     """
+    marks: bool = False
+    """Keep the rows that this period starts from, for an audit (`control/audit.py`)."""
+    returns: bool = False
+    """With `refit`: only propose those."""
     seconds: float | None = None
     """Under a time limit. A refit makes only as many rounds as this allows, and at least one. A period that
     the user gave ends after it."""
@@ -176,8 +180,9 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True):
     verdict: Verdict = Verdict.CONTINUE
     may_save: bool = True
     """Whether the center after this step is worth keeping as a version."""
-    has_guess: bool = False
-    """Whether it holds a guess of a lost block's counts. Training may go on from it, but it is not saved."""
+    is_tentative: bool = False
+    """Whether it holds a guess of a lost block's counts, or is of an audit. Training may go on from it, but
+    it is not saved."""
     doubt: str | None = None
     """With STOPPED, for the user: why a stationary point would prove nothing."""
 

@@ -20,6 +20,7 @@ In TRAIN, each round of progress estimates leads to one of these:
     converged, and precise         finish
     the next is expected to be   let the last refit estimate it; if it is not, train on
     converged, but on a guess      wait until the lost blocks have exchanged again (`lost_blocks.py`)
+    converged, but components cancel  the last refit shows that; audit the rest (`audit.py`)
     the next may be              where passes are long, look: estimate progress without a pass
 
 The controller does no I/O, and knows no time but the `now` that it is given.
@@ -36,6 +37,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model import checks
 from elastic_cp.model.control import cuts
+from elastic_cp.model.control.audit import STEADY_MOMENTUM, Audit
 from elastic_cp.model.control.lateness import SLIGHT, Lateness, LatenessState
 from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.periods import Periods
@@ -139,6 +141,8 @@ class Memory(msgspec.Struct):
     """Each component's count, if the shared rows are as one step built them from every block's counts."""
     unsure: float = 0.0
     """As in that step's tally."""
+    is_audited: bool = False
+    """Whether the rows are those of a rest that has passed its audit."""
 
 
 class Running(msgspec.Struct):
@@ -209,6 +213,7 @@ class Controller:
         self._refit_s = 0.0
         """Kept back for the last refit: half of what the first took, since its early rounds gain the most."""
         self._status: dict[str, float] = {}
+        self._audit: Audit | None = None
         self._memory.converged &= not is_split
         if self.stage is Stage.START and not _starting_steps(problem):
             self._memory.stage = Stage.TRAIN
@@ -249,10 +254,9 @@ class Controller:
         if done.closes:
             self.plan = self._timed(self._last_plan(), now)
             return Decision(rule=rule, plan=self.plan)
-        if tally.doubt or is_degenerate(tally.squares):
-            self._running.doubt, self._memory.converged = tally.doubt or DEGENERATE, False
         is_out_of_time = self._is_out_of_time(tally, now)
         self._running.stopping |= is_out_of_time
+        self._heed_doubts(tally)
         if done.final and done.progress_estimate:
             self._progress_estimates.record(tally, is_measured=True)
             self._memory.guessed = False
@@ -301,8 +305,22 @@ class Controller:
             self.plan = self._timed(self._last_plan(look=self._has_long_passes()), now)
         else:
             self.plan = self._timed(self._next_plan(first=done.refit and not done.final), now)
-        may_save, has_guess = self.stage is not Stage.START, self._running.lost.leave_a_guess
-        return Decision(rule=rule, plan=self.plan, may_save=may_save, has_guess=has_guess)
+        may_save, is_tentative = self.stage is not Stage.START, self._running.lost.leave_a_guess
+        is_tentative |= self._audit is not None
+        return Decision(rule=rule, plan=self.plan, may_save=may_save, is_tentative=is_tentative)
+
+    def _heed_doubts(self, tally: Tally) -> None:
+        memory = self._memory
+        if self.plan.returns:
+            memory.stage, memory.converged, memory.is_audited = Stage.FINISH, True, True
+        elif tally.doubt:
+            self._running.doubt, memory.converged = tally.doubt, False
+        elif is_degenerate(tally.squares) and not memory.is_audited:
+            if memory.converged and not self._running.stopping:
+                memory.stage, self._audit, self._running.unmeasured = Stage.TRAIN, Audit(), math.inf
+            else:
+                self._running.doubt = DEGENERATE
+            memory.converged = False
 
     def course(self) -> Course:
         """Beside `memory()`, for a fit that `outlives_epochs`."""
@@ -350,7 +368,7 @@ class Controller:
     def train_on(self) -> None:
         """Before the first step, if private rows were lost. Only EM's refits restore those to their end."""
         if self.stage is Stage.FINISH and not self._loss.by_counts:
-            self._memory.stage, self._memory.converged = Stage.TRAIN, False
+            self._memory.stage, self._memory.converged, self._memory.is_audited = Stage.TRAIN, False, False
             self.plan = self._next_plan(first=True)
 
     def memory(self) -> bytes:
@@ -438,7 +456,10 @@ class Controller:
                     self._periods.cost,
                 )
             )
-        if not tally.precise:
+        if self._audit:
+            self._audit.record(progress_estimates.rounds[-1], progress_estimates.explained)
+            self._audit = None if self._audit.has_failed else self._audit
+        elif not tally.precise:
             if progress_estimates.gain < PLATEAU and self._is_refined(tally.work):
                 memory.step, self._running.refined_in = memory.step / 2, self._lateness.steps
                 progress_estimates.restart()
@@ -592,7 +613,9 @@ class Controller:
         memory, settings = self._memory, self._settings
         if self.stage is not Stage.TRAIN:
             return self._last_plan() if self.stage is Stage.FINISH else self._refit_plan(final=False)
-        waits = first or memory.confirming or settings.method in ("sync", "average")
+        if self._audit and self._audit.has_passed:
+            return replace(self._refit_plan(final=False), returns=True)
+        waits = first or memory.confirming or bool(self._audit) or settings.method in ("sync", "average")
         waits |= settings.method == "tied" and self._loss.log_link
         # Few blocks touch a shared slice, and one that is late would hold it fast.
         waits |= settings.method == "elastic" and not (
@@ -629,6 +652,7 @@ class Controller:
             progress_estimate=progress_estimate,
             anchor=anchor,
             estimated=estimated,
+            marks=bool(self._audit and not self._audit.rest),
         )
 
     def _is_likely_last(self) -> bool:
@@ -674,6 +698,8 @@ class Controller:
 
     def _momentum(self) -> float:
         steps = self._memory.accelerated
+        if self._audit:
+            return STEADY_MOMENTUM * self._most_caution
         if steps < 2 or self._settings.method == "tied":
             return 0.0
         is_early = self._memory.passes <= steps <= 3 and not self._problem.warm

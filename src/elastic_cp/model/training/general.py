@@ -58,6 +58,7 @@ class GeneralReplica:
 
         self._unit = unit_of(problem)
         self._check = check
+        self._marked: list[Proposal | None] = []
         self._start_steps(problem)
 
     def _start_steps(self, problem: Problem) -> None:
@@ -104,10 +105,18 @@ class GeneralReplica:
     def train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
     ) -> tuple[list[Proposal | None], Report]:
+        if plan.marks:
+            self._marked = self._as_they_are(factors, np.eye(self._problem.settings.rank))
+        if plan.returns:
+            return self._marked, Report(stride=0.0)
         with turns.taken(), denormals_flushed(), on_threads(self._problem.threads):
             if plan.thorough != self._problem.thorough and not self._steps.exact:  # Or they draw nothing.
                 self._start_steps(replace(self._problem, thorough=plan.thorough))
             return self._train(plan, factors, stopped)
+
+    def _as_they_are(self, factors: list[Array], curvature: Array) -> list[Proposal | None]:
+        shares = (pack_share(layers / self._problem.blocks, curvature) for layers in self._problem.grid)
+        return list(map(Proposal, factors, shares))
 
     def _train(
         self, plan: Plan, factors: list[Array], stopped: Callable[[], bool]
@@ -148,11 +157,7 @@ class GeneralReplica:
                     finite = False
         elif self._consensus:
             # With no weight, but the owners shorten a step by the part of the blocks that are missing.
-            none = np.zeros((self._problem.settings.rank,) * 2)
-            parts = [layers / self._problem.blocks for layers in self._problem.grid]
-            proposals = [
-                Proposal(rows, pack_share(part, none)) for rows, part in zip(factors, parts, strict=True)
-            ]
+            proposals = self._as_they_are(factors, np.zeros((self._problem.settings.rank,) * 2))
         finite &= all(
             all(np.isfinite(rows).all() for rows in pieces_of(p.rows)) and np.isfinite(p.share).all()
             for p in proposals

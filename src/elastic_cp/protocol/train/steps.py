@@ -293,7 +293,7 @@ class Steps:
             self._unfitted, cut_short = (self._unfitted - tally.work.keys()) | cut_short, set()
             # A save just before the last steps would only hold those up, and then be replaced.
             is_ending = decision.plan.final or decision.plan.closes or not decision.plan.passes
-            is_sound = has_rows and not (self._unfitted or decision.has_guess)
+            is_sound = has_rows and not (self._unfitted or decision.is_tentative)
             is_worth_saving = decision.may_save and is_sound and not is_ending
             can_pause = decision.may_save and self._resumable and len(tally.work) == len(self.sequences)
             self._is_pausing = not final and self.should_pause(tally) and can_pause
