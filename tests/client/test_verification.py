@@ -11,6 +11,7 @@ from elastic_cp import ElasticError, InputError, verify
 from elastic_cp.client.verify.verification import judge
 from elastic_cp.model.exchange import Baseline, Score
 from elastic_cp.tensor.input.formats import parquet_pages, unquoted
+from elastic_cp.tensor.verify import buckets, entries
 from tests.client.handmade import random_matrices, write_result
 from tests.tensor.reading_support import read
 
@@ -47,6 +48,25 @@ def test_agrees_with_a_dense_sum(tmp_path, loss, memory_bytes):
     found = verify(result, tmp_path / "in", memory_bytes=memory_bytes)
     assert found.disagreements == []
     assert found.relative_error < 1e-9
+
+
+def test_a_giant_cards_rows_stay_within_the_memory(tmp_path, monkeypatch):
+    def measured(gathered, packed):
+        add(gathered, packed)
+        held.append(8 * gathered.rows)
+
+    random, labels = np.random.default_rng(0), LABELS | {"card": list(range(500))}
+    indices = [random.integers(len(own), size=40_000) for own in labels.values()]
+    indices[0] *= random.random(40_000) < 0.2
+    np.add.at(dense := np.zeros((500, 6, 5)), tuple(indices), 1)
+    columns = {mode: pa.array(labels[mode]).take(rows) for mode, rows in zip(labels, indices, strict=True)}
+    pq.write_table(pa.table(columns | {"count": np.ones(40_000, int)}), tmp_path / "taps.parquet")
+    result = write_result(tmp_path / "out", labels, random_matrices(labels, 3), [9, 5, 1], dense, "poisson")
+    add, held = entries.Gathered.add, []
+    monkeypatch.setattr(entries.Gathered, "add", measured)
+    monkeypatch.setattr(buckets, "_ROWS_A_BUCKET", 100)
+    assert verify(result, tmp_path / "taps.parquet", memory_bytes=40_000).disagreements == []
+    assert max(held) <= 2 * 40_000
 
 
 @pytest.mark.parametrize("field", ["loss", "null_loss", "fit", "nnz"])

@@ -162,11 +162,20 @@ def test_a_check_outlives_nodes_that_fail_one_after_another(seed):
     with_a_dataset(story, seed)
 
 
-_SIGNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="signed values are all kept")
+_KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="their sum depends on their order")
 
 
-@pytest.mark.parametrize("loss", ["poisson", pytest.param("gaussian", marks=_SIGNED)])
-def test_a_range_holds_a_giant_cards_cells_and_not_its_rows(monkeypatch, loss):
+@pytest.mark.parametrize(
+    ("loss", "values"),
+    [
+        ("poisson", [1.0]),
+        ("gaussian", [1.0]),
+        ("gaussian", [0.25, 2.75]),
+        ("gaussian", [-2.0, 1.0, 3.0]),
+        pytest.param("gaussian", [-2.9, 2.9], marks=_KEPT),
+    ],
+)
+def test_a_range_holds_a_giant_cards_cells_and_not_its_rows(monkeypatch, loss, values):
     random, labels = np.random.default_rng(0), [Labels(np.arange(size)) for size in (60, 8, 3)]
     long, *others = (Rows(own, random.random((len(own), 2))) for own in labels)
     modes, sizes = (
@@ -176,17 +185,19 @@ def test_a_range_holds_a_giant_cards_cells_and_not_its_rows(monkeypatch, loss):
     model = Model(modes, 0, others, [1.0, 2.0], loss, EPSILON, False, None, sizes, 100)
     cards = np.where(random.random(20_000) < 0.99, 7, random.integers(60, size=20_000))
     rows = np.array([cards, random.integers(8, size=len(cards)), random.integers(3, size=len(cards))])
+    values = random.choice(values, len(cards))
 
     def summed(most):
         monkeypatch.setattr(ranges, "MOST_UNSUMMED_ROWS", most)
         summer, held = ranges.RangeSummer(model, long, len(cards)), []
-        for part in np.split(rows, 100, axis=1):
-            summer.add(Batch(list(map(as_arrow, part)), np.ones(part.shape[1])), "the input")
-            held.append(sum(len(own.keys) for own in summer._packed))
+        for part, own in zip(np.split(rows, 100, axis=1), np.split(values, 100), strict=True):
+            summer.add(Batch(list(map(as_arrow, part)), own), "the input")
+            held.append(summer._gathered.rows)
         return summer.sums(), max(held)
 
     (plain, all_rows), (folded, held) = summed(len(cards)), summed(500)
-    assert (all_rows, plain.nnz) == (len(cards), len(np.unique(rows.T, axis=0))) and held <= 500
+    sums = np.bincount(np.ravel_multi_index(rows, (60, 8, 3)), values)
+    assert held <= 500 and (all_rows, plain.nnz) == (len(cards), np.count_nonzero(sums))
     assert (folded.nnz, folded.total) == (plain.nnz, plain.total)
     assert all(map(np.array_equal, folded.margins, plain.margins))
     assert folded.terms == pytest.approx(plain.terms, rel=1e-12)

@@ -27,7 +27,7 @@ from elastic_cp.tensor.input.columns.choice import NoColumnToFilter
 from elastic_cp.tensor.source import Batch, InputFile, Mode, Schema
 from elastic_cp.tensor.verify import keys
 from elastic_cp.tensor.verify.buckets import Packed
-from elastic_cp.tensor.verify.entries import ByArrow, Entries
+from elastic_cp.tensor.verify.entries import ByArrow, Entries, Gathered
 
 _SHARE_OF_MEMORY = 0.25
 _PIECE_SHIFT = 38
@@ -80,14 +80,16 @@ class Input:
         needed_bytes = self._rows * entries.buckets.row_bytes(sample)
         step = math.ceil(count / max(1, math.ceil(needed_bytes / self._budget)))
         for wanted in (range(start, min(start + step, count)) for start in range(0, count, step)):
-            read: list[Packed] = []
-            for done, packed in enumerate(
-                self._pool.map(functools.partial(self._packed, entries, wanted), pieces)
-            ):
-                read += packed
-                tell("reading the input", (done + 1) / len(pieces))
-            for bucket in self._pool.map(entries.adder(read, sums, is_binary=self._loss.binary), wanted):
+            read = Gathered(entries.buckets, wanted, 2 * self._rows * step // count)
+            gather = functools.partial(self._gather, entries, wanted, read)
+            for done, _ in enumerate(self._pool.map(gather, pieces), 1):
+                tell("reading the input", done / len(pieces))
+            for bucket in self._pool.map(read.adder(sums, is_binary=self._loss.binary), wanted):
                 tell("recomputing", (bucket + 1) / count)
+
+    def _gather(self, entries: Entries, wanted: range, read: Gathered, piece: int) -> None:
+        for packed in self._packed(entries, wanted, piece):
+            read.add(packed)
 
     def _packed(self, entries: Entries, wanted: range, piece: int) -> list[Packed]:
         batches = (keys.without(*own, self.superseded) for own in self._all_rows(piece))

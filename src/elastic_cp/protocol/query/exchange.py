@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import math
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Never
 
 from elastic_cp.protocol.core.ports import Refused, Unreachable
@@ -28,11 +28,15 @@ async def get_rows(node: QueryNode, request: GetRows) -> list[Columns]:
     return await node.host.threads.quick(lambda: node.held.of_range(request))
 
 
-async def fetched(node: QueryNode, wanted: Round, number: int) -> list[Columns]:
-    """One range's rows, from all readers."""
-    turn, request = number % len(wanted.readers), GetRows(wanted.name, number)
-    calls = (node.call(own, request) for own in wanted.readers[turn:] + wanted.readers[:turn])
-    return [own for found in await few_at_a_time(calls, FETCHES_AT_ONCE) for own in found]
+async def fetch(node: QueryNode, wanted: Round, number: int, take: Callable[[list[Columns]], object]) -> None:
+    """Gives one range's rows to `take`, in a thread, as each reader's arrive."""
+
+    async def of(reader: str) -> None:
+        found = await node.call(reader, GetRows(wanted.name, number))
+        await node.host.threads.compute(lambda: take(found))
+
+    turn = number % len(wanted.readers)
+    await few_at_a_time(map(of, wanted.readers[turn:] + wanted.readers[:turn]), FETCHES_AT_ONCE)
 
 
 def range_count(query: Query, bytes_a_range: int = 1) -> int:

@@ -83,7 +83,8 @@ async def scatter_keys(node: QueryNode, request: ScatterKeys) -> None:
 
 
 async def settle_keys(node: QueryNode, request: SettleKeys) -> Superseded:
-    parts = await exchange.fetched(node, request.wanted, request.range)
+    parts: list[Columns] = []
+    await exchange.fetch(node, request.wanted, request.range, parts.extend)
 
     def settled() -> Superseded:
         records = [np.column_stack([*(own.values for own in part.labels), part.values]) for part in parts]

@@ -264,14 +264,12 @@ async def check_range(node: QueryNode, orders: dict[str, Order], named: CheckRan
         summer.add(rows.batch(), place)
 
     def add(parts: list[Columns]) -> None:
-        while parts:
-            part = parts.pop()
+        for part in parts:
             summer.add(Batch([labels.to_arrow() for labels in part.labels], part.values), place)
 
     try:
         if request.wanted:
-            parts = await exchange.fetched(node, request.wanted, request.range)
-            await compute(lambda: add(parts))
+            await exchange.fetch(node, request.wanted, request.range, add)
         else:
             scanner, hashes = (
                 node.scanner(request.reading.question()),

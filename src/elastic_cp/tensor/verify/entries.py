@@ -1,5 +1,6 @@
 """Rows gathered into cells, in terms of the factors' rows. It shares only the rules for cells with a fit."""
 
+import threading
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
@@ -36,7 +37,7 @@ def comparable(labels: pa.Array, mode: Mode) -> pa.Array:
 
 
 class Entries:
-    """Packs rows by bucket, and sums each bucket's repeats. Several threads may use it at once."""
+    """Packs rows by bucket. Several threads may use it at once."""
 
     def __init__(
         self, modes: Sequence[Mode], labels: Sequence[pa.Array], rows: int, threads: int | None
@@ -56,12 +57,40 @@ class Entries:
                 )
         return self.buckets.pack(indices, batch.values, wanted)
 
-    def adder(self, packed: Sequence[Packed], sums: CellSums, *, is_binary: bool) -> Callable[[int], int]:
+
+class Gathered:
+    """The rows of some buckets. Past `most_rows`, most are a giant card's, and give way to their few cells.
+
+    Whether fractions of both signs cancel depends on the order of adding them, so those are all kept.
+    """
+
+    def __init__(self, buckets: CellBuckets, wanted: range, most_rows: int) -> None:
+        self._buckets, self._wanted, self._most_rows = buckets, wanted, most_rows
+        self._packed: list[Packed] = []
+        self._adding, self.rows = threading.Lock(), 0
+        self._has_negatives = self._has_fractions = False
+
+    def add(self, packed: Packed) -> None:
+        """From any thread."""
+        with self._adding:
+            self._packed.append(packed)
+            self.rows += len(packed.keys)
+            if (values := packed.values) is not None:
+                self._has_negatives |= bool(values.min(initial=0) < 0)
+                self._has_fractions |= not np.array_equal(values, values.clip(-(2**24), 2**24).round())
+            if self.rows > self._most_rows and not (self._has_negatives and self._has_fractions):
+                buckets, batches = self._buckets, Batches(self._packed)
+                cells = (own for at in self._wanted for own in buckets.cells(batches, at))
+                self._packed = [buckets.pack(*own, self._wanted) for own in cells]
+                self.rows = sum(len(own.keys) for own in self._packed)
+                self._most_rows = max(self._most_rows, 2 * self.rows)
+
+    def adder(self, sums: CellSums, *, is_binary: bool) -> Callable[[int], int]:
         """A function that adds one bucket's cells to `sums`, and returns its number."""
-        batches = Batches(packed)
+        batches = Batches(self._packed)
 
         def add(bucket: int) -> int:
-            for indices, values in self.buckets.cells(batches, bucket) if packed else ():
+            for indices, values in self._buckets.cells(batches, bucket) if self._packed else ():
                 sums.add(indices, np.minimum(values, 1) if is_binary else values)
             return bucket
 

@@ -1,6 +1,5 @@
 """The sums of one range of the long mode's labels, by their hashes. All rows of a cell are in one range."""
 
-import threading
 from typing import TypeAlias
 
 import msgspec
@@ -17,11 +16,10 @@ from elastic_cp.tensor.arrays import as_numpy
 from elastic_cp.tensor.factor_files import LABEL
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import Batch, Mode
-from elastic_cp.tensor.verify.buckets import Batches, Packed
-from elastic_cp.tensor.verify.entries import Entries, comparable
+from elastic_cp.tensor.verify.entries import Entries, Gathered, comparable
 
 MOST_UNSUMMED_ROWS = 1 << 25
-"""Several usual ranges. Beyond that, most are a giant card's, which has far fewer cells."""
+"""Several usual ranges."""
 _TILE_ROWS = 1 << 12
 """Columns are turned into rows in tiles, which stay in the cache."""
 
@@ -109,25 +107,14 @@ class RangeSummer:
         self._model, self._long, self._loss = model, long, loss_named(model.loss, model.epsilon)
         self._factors = [*model.others[: model.long_mode], long, *model.others[model.long_mode :]]
         self._entries = Entries(model.modes, [own.labels.to_arrow() for own in self._factors], rows, None)
-        self._packed: list[Packed] = []
-        self._adding, self._rows, self._cells = threading.Lock(), 0, 0
+        self._buckets = range(self._entries.buckets.count)
+        self._gathered = Gathered(self._entries.buckets, self._buckets, MOST_UNSUMMED_ROWS)
         self._mask = model.mask
         if model.mask and long.places is not None:
             self._mask = model.mask.taken(model.long_mode, long.places)
 
     def add(self, batch: Batch, place: str) -> None:
-        """The sum of signed values depends on their order, so those are all kept."""
-        buckets = self._entries.buckets
-        packed = self._entries.packed(batch, wanted := range(buckets.count), place)
-        with self._adding:
-            self._packed.append(packed)
-            self._rows += len(packed.keys)
-            if self._loss.nonnegative and self._rows > max(MOST_UNSUMMED_ROWS, 2 * self._cells):
-                batches = Batches(self._packed)
-                self._packed = [
-                    buckets.pack(*own, wanted) for at in wanted for own in buckets.cells(batches, at)
-                ]
-                self._rows = self._cells = sum(len(own.keys) for own in self._packed)
+        self._gathered.add(self._entries.packed(batch, self._buckets, place))
 
     def sums(self) -> RangeSums:
         model, long, at = self._model, self._long, self._model.long_mode
@@ -151,8 +138,8 @@ class RangeSummer:
         return sums.total()
 
     def _add_to(self, sums: EntrySums | NullSums) -> None:
-        add = self._entries.adder(self._packed, sums, is_binary=self._loss.binary)
-        for bucket in range(self._entries.buckets.count):
+        add = self._gathered.adder(sums, is_binary=self._loss.binary)
+        for bucket in self._buckets:
             add(bucket)
 
 
