@@ -136,6 +136,8 @@ class Case:
     most_exchanges: int = 400
     distinct: bool = False
     """Whether the planted components are so distinct that each must be found."""
+    is_doubted: bool = False
+    """Whether it must say that it has stopped, though at rest, as on split slices with faint patterns."""
     fast: bool = False
     """Whether the tests run it too."""
 
@@ -171,7 +173,7 @@ CASES = {
         f"table, fainter, {x}": Case(WEAKER, 3, (4, 1, 1), settings={"loss": x})
         for x in ("poisson", "gamma", "beta", "negative-binomial")
     },
-    "table, fainter, 2x2": Case(WEAKER, 3, (2, 2, 1)),
+    "table, fainter, 2x2": Case(WEAKER, 3, (2, 2, 1), is_doubted=True),
     "giant of 1,000 times": Case(giant, 7, (4, 1, 1)),
     "mixed units, huber": Case(mixed_units, 4, (4, 1, 1), settings={"loss": "huber"}),
     "districts": Case(DISTRICTS, 16, (2, 8, 1), True),
@@ -232,7 +234,8 @@ def judged(name: str, seed: int) -> dict:
     faults = [key for key, most in limits.items() if not figures[key] <= most]
     likeness = np.abs(np.prod(list(map(cosines, drawn.truth[1:], found.factors[1:])), axis=0))
     faults += ["missed"] * bool(case.distinct and likeness.max(axis=1).min() < LEAST_LIKENESS)
-    faults += ["rollback"] if job.setbacks else ["stopped"] * (not job.has_rested)
+    has_rested = job.has_stopped_at_rest if case.is_doubted else job.has_rested
+    faults += ["rollback"] if job.setbacks else ["stopped"] * (not has_rested)
     return figures | {"faults": faults}
 
 

@@ -24,13 +24,11 @@ The labels' check took 0.08 ms for 3,000 rows at rank 32, and 36 ms for a millio
 
 The last refit moves counts between components, so the model's totals by label are off by as much as the fit is short of rest: 0.25% when converged, and anything under a time limit. The center's counts have no such error. So those are checked by label, and the model by its total and its columns.
 
-A block's counts are exact only after whole passes. So each block says how many may be astray (`Report.unsure`), and the check allows that many. It is a bound, and no estimate. Under `elastic`, [the closing step completes a partial pass](bugs/a-cut-pass-closed-the-center.md), so nothing is allowed for one.
+A block's counts are exact only after whole passes, so [every fit closes on those](bugs/fits-ended-on-a-samples-counts.md). Two steps then rescale columns, which moves a few counts between labels: an estimated pass, and the hastening of dark rows under `--unknown`. A block counts what it has moved (`Report.unsure`), and the check allows that many.
 
 ## What the checks cannot see
 
-- Under `average`, or after a share of the slices, nearly all counts are unsure.
-- With `--unknown` the center holds imputed counts, and each mode imputes by itself: a clean fit's columns missed 1 by 0.3%. Only too low a total fails. With a ridge, the fitted total may be any amount too low.
-- `tied` keeps no sum of counts. A clean fit's total was 2.6% off, so only its shards' steps are checked.
+- With `--unknown` the center holds imputed counts, and each mode imputes by itself: a clean fit's columns missed 1 by 0.3%. A label fails only if it has less than was observed of it, and the total likewise. With a ridge, the fitted total may be any amount too low.
 - Beside a mode of a million rows, the bound on rounding is too wide to catch much.
 
 ## Wrong guesses

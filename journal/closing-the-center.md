@@ -20,7 +20,7 @@ Only the last was built. The others were rejected by reasoning.
 
 ## The design
 
-- **While it trains, the center may hold a guess,** and nobody waits for a lost block. No version is saved meanwhile (`Decision.has_guess`).
+- **While it trains, the center may hold a guess,** and nobody waits for a lost block. No version is saved meanwhile (`Decision.is_tentative`).
 - **A closing step comes before every last refit** (`Plan.closes`). Each block sends the counts that it holds, whole, and the owners build the shared rows from those alone. It needs no pass, unless the block's last one [ended early](bugs/a-cut-pass-closed-the-center.md). Late blocks are gathered first, as before, and a dropped period now also restores the replica's counts.
 - **A worker without counts of its own makes a whole pass,** at full weight, whatever the period. That is one rule for a block's new worker in training, for one that joins the closing step, and for all workers of an epoch that starts from a running sum. So an epoch that goes back to an earlier version also ends on counted rows.
 - **Every step rescales every shard** of a shared mode, whichever blocks it names.
@@ -40,7 +40,7 @@ If that gap proves too long: the counts that a block inherits *alone* are exact,
 
 ## What is not built anew
 
-If even the closed and refitted best version is worse than that version as it was saved, the job ends on the saved one. It is a running sum without a guess. `tied` keeps no sum of counts, and `sync` and `average` build every step anew.
+If even the closed and refitted best version is worse than that version as it was saved, the job ends on the saved one. It is a running sum without a guess. The other methods [now close too](bugs/fits-ended-on-a-samples-counts.md).
 
 ## The fault checker
 

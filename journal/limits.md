@@ -55,5 +55,5 @@ All five were in view when we chose. On 32 cores the estimate was too low, 0.86 
 
 ## Cases that the manual leaves out
 
-- Under `--time-limit`, each rank still gathers the search's samples and scores one trial. It then makes one pass with its progress estimate and one round of each of two refits, and takes at most 3 s for the predictive fit.
+- Under `--time-limit`, each rank still gathers the search's samples and scores one trial. It then makes one pass with its progress estimate, under `poisson` a closing pass unless that one was whole, and one round of each of two refits, and takes at most 3 s for the predictive fit.
 - A job's `--name` has up to 100 characters. Without `--work-dir`, a local cluster's files lie beside the result, or in the temporary folder if the result is not on a local disk.

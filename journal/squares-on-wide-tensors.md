@@ -20,7 +20,7 @@ after 70 passes, while single groups go on moving. Under `huber`, watching every
 
 ## A wrong "converged"
 
-Such fits [now end as `stopped`](bugs/two-kinds-of-rest-passed-for-convergence.md).
+Such fits [now audit themselves](auditing-a-rest.md).
 
 On `three-large` at 6 million, one of three seeds said "converged", and the audit then gained 36% on a 512th, where 25% is allowed. It does the same with the sample, so we took it for a saddle. More seeds, at 459a542b:
 

@@ -15,6 +15,6 @@ Cases: none
 
 **What failed.** At first a cut block made a whole pass. In the test of two slow blocks, cuts then saved 12% of the time, where the test asks for 15%.
 
-**What is left.** A cold fit that a time limit stops while it still trains on a share of the slices ends on that share's counts, and says `stopped`. An estimated pass starts from a whole one, and keeps its allowance.
+**What was left** is [mended too](fits-ended-on-a-samples-counts.md). An estimated pass starts from a whole one, and keeps its allowance.
 
 **Tests.** The last three of `tests/model/test_cuts.py`.

@@ -1,6 +1,6 @@
 # Sound fits were stopped
 
-Status: fixed for the cases below, but see what is left. No release had it.
+Status: fixed. No release had it.
 Cases: none
 
 **Found by** a model-run test of [two new doubts](two-kinds-of-rest-passed-for-convergence.md), and by auditing the fits that they stopped.
@@ -25,7 +25,7 @@ So the line is drawn from measurements, and is no proof. `huber` shares it, and 
 
 **What failed: running the audit's passes first.** The last row's fits were made to go on for 200 passes and to rest again. Two of the 19 still failed, with 80% and 468%. So that would bring back the false "converged", at two to three times the passes.
 
-**What is left.** Below half, most fits that are stopped would pass the audit, and nothing that we measured tells them from the others.
+**Below half,** most fits that were stopped would have passed the audit, and nothing that we measured tells them from the others. They now [audit themselves, and end on the rest that was audited](../auditing-a-rest.md).
 
 ## The default grid
 

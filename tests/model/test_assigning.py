@@ -108,3 +108,12 @@ def test_a_dense_slice_is_divided_among_patterns_however_alike(contrast, rank, d
     found = assigned(coords, values, earlier, blocks=2)
     assert (np.abs(found - rows).sum(axis=1) < 0.005 * rows.sum(axis=1)).all()
     np.testing.assert_allclose(assigned(coords[:600], values[:600], earlier), found[:1], atol=1e-5 * unit)
+
+
+def test_a_dense_slice_is_divided_as_well_among_short_ones():
+    random = np.random.default_rng(0)
+    earlier, rows = list(alike_patterns(random, 0.05)), random.random((40, 3)) * 1e6
+    table = np.einsum("ir,jr,kr->ijk", rows, *earlier)
+    table[::2, 1:] = table[::2, :, 2:] = 0
+    found = assigned(np.argwhere(table), table[table > 0], earlier)
+    assert (np.abs(found - rows).sum(axis=1) < 0.005 * rows.sum(axis=1))[1::2].all()

@@ -340,7 +340,8 @@ def test_a_growing_share_of_the_slices_saves_passes_and_keeps_a_pattern_that_it_
     monkeypatch.setattr(budget, "LEAST_SLICES_PER_ROW", 6)
     running, shares = job(partitioned, method=method), []
     while running.verdict is Verdict.CONTINUE:
-        shares += [running.controller.plan.share] * (not running.controller.plan.closes)
+        is_whole = not any(replica.held.is_partial for replica in running.replicas)
+        shares += [running.controller.plan.share] * (not (running.controller.plan.closes and is_whole))
         running.step()
     assert shares[:2] == [1 / 8, 1 / 8] and shares == sorted(shares) and shares[-2:] == [1, 1]
     assert running.passes == pytest.approx(sum(shares), abs=0.02) and running.passes < len(shares) - 2

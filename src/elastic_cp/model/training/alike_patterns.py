@@ -50,7 +50,7 @@ def shares(
             if stopped():
                 return
             entries = run.starts[slices, None] + np.arange(length)
-            x, chances = values[entries], np.ones((len(slices), length, rank))
+            x, chances = run.values[entries].astype(np.float64), np.ones((len(slices), length, rank))
             for rows, at in zip(shared, run.indices.T, strict=True):
                 chances *= rows[at[entries]]
             x /= x.sum(axis=1, keepdims=True)
