@@ -1,6 +1,7 @@
 # Six more holes in the fixes of adds
 
 **Found** by a model-run tester of `384058af`. None needs a fault. Fixes of this round caused the first three: `94699a4e` is right there.
+The rules on [copies](../telling-a-copy-without-ids.md) and on [sizes](sizes-decided-whether-a-file-was-edited.md) have since been replaced, which mended most of what stays below.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An overlapping export counted twice where equal rows are usual
 
-Status: fixed for days that come again, in one file or several, and in the same add or a later one. See "What stays".
+Status: fixed. [One test of chance](../telling-a-copy-without-ids.md) has since replaced the rules below.
 Cases: K15
 
 **Found by** a model-run reading of the manual of `94699a4e`.

@@ -37,7 +37,7 @@ Always taking the changed file for a new one lets its dropped rows beat their co
 
 **Cost.** An edited file that has lost rows to later ones is read a second time, in that one add. This was not timed. Notes and plans have new fields, with defaults. A name that was hidden before this has no followers, so it can be asked about once.
 
-**What stays.** A changed file that has shrunk is still passed over where no hash can tell: with `--reverts`, on days without hashes, and if its only news are rows that are dropped, incomplete or filtered out, or whose stored rivals have left. With `--reverts`, a Parquet file or a short text is refused if it has kept its number of rows.
+**What stayed,** until [the sizes were given up](sizes-decided-whether-a-file-was-edited.md). A changed file that has shrunk is still passed over where no hash can tell: with `--reverts`, on days without hashes, and if its only news are rows that are dropped, incomplete or filtered out, or whose stored rivals have left. With `--reverts`, a Parquet file or a short text is refused if it has kept its number of rows.
 [A later round](a-second-tester-of-the-fixes-of-adds.md) mended a late file that only repeats a hidden one, and no longer takes a grown file for a new one.
 An add that brings back an unloaded week or dropped days still only raises a day's counts, as described next.
 

@@ -2,13 +2,14 @@
 
 import gzip
 import shutil
+from contextlib import nullcontext
 from datetime import timedelta
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp import InputError, fit
+from elastic_cp import InputError, fit, inspect
 from tests.cli.dataset_support import FITTED, KEY, STORED, changed, day, taps, timed, voided, write
 from tests.cli.test_dataset_order import add, dataset  # noqa: F401
 
@@ -132,14 +133,12 @@ def test_a_trimmed_file_is_known_beside_an_erased_station_and_an_unloaded_week(d
     assert dataset.show().rows == sum(row["card"] != gone for row in taps(0) + taps(7))
 
 
-def test_a_second_correction_under_a_fixed_name_needs_another_after_an_erasure(add, dataset, tmp_path):
+def test_a_second_correction_under_a_fixed_name_counts_after_an_erasure(add, dataset, tmp_path):
     add(write(tmp_path / "taps.csv", rows := taps(0)), order="added")
     dataset.erase({"card": ["nobody"]})
     assert add(write(tmp_path / "fixes.csv", voided(rows[:50]))) == 50
     write(tmp_path / "taps.csv", changed(rows[:50], time=lambda own: own + timedelta(1)) + rows[50:])
-    with pytest.raises(InputError, match="in a file with another name"):
-        add(tmp_path)
-    assert add((tmp_path / "taps.csv").rename(tmp_path / "again.csv"), reverts=False) == 0
+    assert add(tmp_path) == 0
     assert dataset.show().rows_by_day == {str(day(0)): 150, str(day(1)): 50}
 
 
@@ -325,27 +324,32 @@ def test_a_trimmed_file_is_known_beside_an_erased_row_that_was_incomplete(datase
 
 
 @pytest.mark.parametrize("fare", ["a longer one", "x"])
-def test_a_second_correction_is_not_passed_over_where_reverts_count(add, dataset, tmp_path, fare):
+def test_a_second_correction_is_not_passed_over_where_reverts_count(add, cluster, dataset, tmp_path, fare):
     add(write(tmp_path / "taps.csv", rows := taps(0)), order="added", reverts=True)
     dataset.erase({"card": ["nobody"]})
     add(write(tmp_path / "fixes.csv", voided(rows[:50])))
-    with pytest.raises(InputError, match="in a file with another name"):
-        add(write(tmp_path / "taps.csv", changed(rows[:50], fare=lambda _: fare) + rows[50:]))
+    add(write(tmp_path / "taps.csv", changed(rows[:50], fare=lambda _: fare) + rows[50:]))
+    assert inspect(dataset, cluster=cluster, where=f"fare={fare}").rows == 50
 
 
 @pytest.mark.parametrize("between", [voided, list])
 @pytest.mark.parametrize("name", ["taps.csv", "taps.parquet"])
-def test_a_second_correction_in_a_trimmed_file_is_not_passed_over(add, dataset, tmp_path, name, between):
+def test_a_second_correction_in_a_trimmed_file_is_not_passed_over(
+    add, cluster, dataset, tmp_path, name, between
+):
     add(write(tmp_path / name, rows := taps(0)), order="added")
     voids = add(write(tmp_path / "fixes.csv", between(rows[:50])))
     dataset.erase({"card": [gone := rows[60]["card"]]})
     rows = [row for row in rows if row["card"] != gone]
-    write(tmp_path / name, changed(rows[:5], fare=lambda _: "x") + rows[5:])
-    with pytest.raises(InputError, match=f"{name} has changed .* in a file with another name"):
-        add(tmp_path)
     write(tmp_path / name, rows)
     assert dataset.add(tmp_path).files_added == 0
-    assert add(tmp_path) == voids - sum(row["card"] == gone for row in taps(0)[:voids])
+    voids -= sum(row["card"] == gone for row in taps(0)[:voids])
+    assert add(tmp_path) == voids
+    write(tmp_path / name, changed(rows[:5], fare=lambda _: "x") + rows[5:])
+    with pytest.raises(InputError, match="take corrections back") if voids else nullcontext():
+        add(tmp_path)
+    assert add(tmp_path, reverts=False) == max(voids, 5)
+    assert inspect(dataset, cluster=cluster, where="fare=x").rows == 5
 
 
 def test_a_name_that_followed_before_the_erasure_spares_the_question(add, dataset, tmp_path):
@@ -398,7 +402,7 @@ def test_one_late_tap_hides_no_copied_day(dataset, tmp_path, gap, together):
     if not together:
         dataset.add(first, **USUAL)
     write(tmp_path / "b.csv", rows + rows[:1] if gap > 0 else rows[1:])
-    with pytest.raises(InputError, match=rf"b\.csv repeats {len(rows) - 20} rows of {day(0)} .*a\.csv"):
+    with pytest.raises(InputError, match=rf"b\.csv repeats {512 + (gap > 0)} rows of {day(0)} .*a\.csv"):
         dataset.add(tmp_path, **USUAL)
 
 
@@ -408,14 +412,9 @@ def test_a_parquet_file_with_more_rows_is_not_skipped_after_an_erasure(add, data
     add(tmp_path, order="added", reverts=True)
     dataset.erase({"card": ["nobody"]})
     write(path, rows + voided(rows[:50]))
-    with pytest.raises(InputError, match="in a file with another name"):
-        add(tmp_path)
-    assert add(path.rename(tmp_path / "c.parquet")) == 50
+    assert add(tmp_path) == 50
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="a long text's estimate of rows misses a short line"
-)
 def test_a_long_text_is_known_without_one_short_line(add, dataset, tmp_path):
     rows = changed(taps(0, 1000), station=lambda own: own * 60)
     write(path := tmp_path / "a.csv", [*rows, rows[0] | {"card": "gone", "station": "S", "transaction": "t"}])
@@ -424,3 +423,34 @@ def test_a_long_text_is_known_without_one_short_line(add, dataset, tmp_path):
     dataset.erase({"card": ["gone"]})
     write(path, rows)
     assert dataset.add(tmp_path).files_added == 0
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_without_hashes_an_edited_file_is_asked_about(add, dataset, tmp_path, is_corrected):
+    write(path := tmp_path / "a.csv", rows := taps(0))
+    write(tmp_path / "b.csv", voided(rows[:50]))
+    add(tmp_path, reverts=True)
+    add(tmp_path, order="added")
+    dataset.erase({"card": [gone := rows[60]["card"]]})
+    fixes, rest = ([row for row in own if row["card"] != gone] for own in (rows[:50], rows[50:]))
+    write(path, (changed(fixes, fare=lambda _: "pass") if is_corrected else fixes) + rest)
+    with pytest.raises(InputError, match=r"Say --edited if only .* or rename it"):
+        add(tmp_path)
+    if is_corrected:
+        path.rename(tmp_path / "c.csv")
+    assert add(tmp_path, edited=not is_corrected) == add(tmp_path) == len(fixes) * (not is_corrected)
+
+
+@pytest.mark.parametrize("words", [{"where": "fare!=void"}, {"missing": ["void"], "drop_incomplete": True}])
+def test_a_second_correction_that_leaves_rows_out_is_not_passed_over(cluster, dataset, tmp_path, words):
+    write(path := tmp_path / "a.csv", rows := voided(taps(0)[:10]) + taps(0)[10:])
+    write(tmp_path / "b.csv", changed(taps(0)[:50], station=lambda _: "Depot"))
+    dataset.add(tmp_path, modes=STORED, key=KEY, order="added", reverts=True, **words)
+    dataset.erase({"card": ["nobody"]})
+    write(path, rows[::-1])
+    assert dataset.add(tmp_path).files_added == 0
+    write(path, voided(rows[:50]) + rows[50:])
+    with pytest.raises(InputError, match="or rename it"):
+        dataset.add(tmp_path)
+    dataset.add(path.rename(tmp_path / "c.csv"))
+    assert inspect(dataset, cluster=cluster).rows == 150

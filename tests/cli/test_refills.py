@@ -182,3 +182,15 @@ def test_lost_rows_without_a_time_stall_no_fit_of_dates(tmp_path):
                 assert fit("dataset:taps", 1, cluster=cluster, modes=FITTED, **period).summary.total == 200
         finally:
             cluster.down()
+
+
+def test_a_week_of_which_only_sunday_is_kept_can_be_declared_whole(cluster, dataset, tmp_path):
+    dataset.add(first := write(tmp_path / "a.csv", taps(5) + taps(6) + taps(7)), modes=STORED, no_key=True)
+    dataset.drop(day(6))
+    dataset.unload(day(6))
+    first.unlink()
+    dataset.add(write(tmp_path / "export.csv", taps(6)[1:]))
+    with pytest.raises(InputError, match=f"--refill {day(6)}"):
+        inspect(dataset, cluster=cluster)
+    dataset.add(tmp_path, refill=day(6))
+    assert inspect(dataset, cluster=cluster).rows == 399

@@ -159,3 +159,18 @@ def test_the_rows_that_a_node_still_has_of_the_add_are_not_taken_for_the_fits(pl
 
     play(story)
     assert len(resumed) > 2 and not any(resumed)
+
+
+def test_a_restart_before_the_commit_blames_no_coordinator():
+    async def story(world, taps):
+        slow_disks(world, 5)
+        pinned = world.when(PHASES["pinned"], lambda _: None)
+        job = await refresh(taps)
+        await pinned
+        await asyncio.sleep(0.1)
+        await world.control.restart(job)
+        record = await finished(world, job, 120)
+        assert (record.state, record.run, record.changed.version) == ("converged", 1, 2)
+        assert not [own.text for own in record.events if "coordinator" in own.text]
+
+    play(story)

@@ -56,7 +56,7 @@ def history(folder, kind, seed, rows, kinds):
         )
         pairs = (*counts.contests.repeated, *counts.contests.corrected)
         told[-1]["contests"] = {(loser, winner) for loser, winner, _ in pairs}
-        told[-1]["copied"] = sorted(counts.copied)
+        told[-1]["copied"] = counts.copied.tolist()
     return told, dataset.opened_cells(1)
 
 

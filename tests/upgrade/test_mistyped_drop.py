@@ -87,3 +87,26 @@ def test_rows_without_a_time_come_back_though_their_neighbours_did_first(release
             assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == 210
         finally:
             cluster.down()
+
+
+@pytest.mark.parametrize("release", ["94699a4e"], indirect=True)
+def test_rows_without_a_time_that_came_back_go_with_their_own_week(release, tmp_path):
+    home, folder = tmp_path / "cluster", tmp_path / "taps"
+    release.run("cluster", "up", home, "--nodes", 2)
+    try:
+        for number in (0, 7, 14):
+            timeless = changed(taps(number, 10, "no time"), time=lambda _: None)
+            write(folder / f"{number}.parquet", taps(number) + timeless)
+            words = "--modes", ",".join(STORED), "--no-key", "--drop-incomplete", "--cluster", home
+            release.run("dataset", "add", "taps", folder, *words)
+    finally:
+        release.run("cluster", "down", home)
+    with Cluster.up(home, 2) as cluster:
+        try:
+            (dataset := cluster.dataset("taps")).drop(day(14))
+            dataset.add(folder, refill=day(0))
+            for first, left in [(0, 630), (7, 420), (14, 210)]:
+                dataset.drop(day(first))
+                assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == left
+        finally:
+            cluster.down()

@@ -50,6 +50,9 @@ SettledBefore = Annotated[
     str | None,
     Option(metavar="DATE", help="With a key, if an add asks: the first day that may still be corrected."),
 ]
+Edited = Annotated[
+    bool, Option("--edited", help="If an add asks: files that have changed only lack erased riders.")
+]
 _DryRun = Annotated[bool, Option("--dry-run", help="Only say what would go.")]
 
 
@@ -102,6 +105,7 @@ def add(
     moved: Moved = None,
     reverts: Reverts = None,
     settled_before: SettledBefore = None,
+    edited: Edited = False,
     refill: Annotated[
         str | None,
         Option(metavar="DATE", help="Take back the drop of the days from this on, or end its week's unload."),
@@ -126,6 +130,7 @@ def add(
                 moved=moves(moved),
                 reverts=reverts,
                 settled_before=settled_before,
+                edited=edited,
                 refill=refill,
                 upload=upload,
                 stall_timeout=stall_timeout,

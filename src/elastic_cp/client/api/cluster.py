@@ -159,6 +159,7 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         moved: Mapping[str, Location] | None = None,
         reverts: bool | None = None,
         settled_before: date | str | None = None,
+        edited: bool = False,
         upload: bool | None = None,
         omit: Sequence[str] = (),
         overwrite: bool = False,
@@ -181,7 +182,7 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         record = self._within(stall_timeout, lambda: self._control.registry.dataset(stored.name))
         of_add, of_fit = refresh.divided(given, earlier, is_first=not (record and record.exists))
         life = str(record.deleted_in if record else 0)  # Those options suit no later dataset of its name.
-        told = yes, no_key, equal_rows_are_usual, moved, reverts, settled_before
+        told = yes, no_key, equal_rows_are_usual, moved, reverts, settled_before, edited
         change = change_of_add(stored.name, None if keep else since, *told)
         with stored._spec_of_add(data, change, of_add) as add:
             job = self._submit(stored, rank, earlier, upload, stall_timeout, of_fit, add, life)

@@ -83,6 +83,7 @@ class Dataset:
         moved: Mapping[str, Location] | None = None,
         reverts: bool | None = None,
         settled_before: date | str | None = None,
+        edited: bool = False,
         refill: date | str | None = None,
         upload: bool | None = None,
         stall_timeout: float = STALL_TIMEOUT_S,
@@ -92,15 +93,16 @@ class Dataset:
         """Stores the rows of `data`, in any form that `fit` takes. The first add fixes the options.
 
         A first add of files that seem to have an id needs a `key`, or `no_key` for every row to count.
-        `equal_rows_are_usual` lifts the guard against overlapping exports, until an add gives False.
+        `equal_rows_are_usual` lets rows pass that equal others by chance, until an add gives False.
         `drop_before` and `yes` are as in `drop`.
         `moved` has added files or their folders, each with the path by which it is to sort from now on.
         `reverts` says once whether the feed takes corrections back, by sending a corrected row again.
         `settled_before` is the first day that the feed may still correct, where an add asks for it.
+        `edited` says that files which have changed only lack erased riders, where an add asks that.
         `refill` takes back the drop of that date and later ones, or says that its unloaded week is whole.
         """
         change = change_of_add(
-            self.name, drop_before, yes, no_key, equal_rows_are_usual, moved, reverts, settled_before
+            self.name, drop_before, yes, no_key, equal_rows_are_usual, moved, reverts, settled_before, edited
         )
         change = replace(change, refills=None if refill is None else checked_date("--refill", refill))
         with self._spec_of_add(data, change, options) as spec:
@@ -274,6 +276,7 @@ def change_of_add(
     moved: Mapping[str, Location] | None,
     reverts: bool | None,
     settled_before: date | str | None,
+    edited: bool,
 ) -> Change:
     return Change(
         dataset=name,
@@ -283,6 +286,7 @@ def change_of_add(
         equal_rows_are_usual=equal_rows_are_usual,
         moved=tuple((_folder(old), _folder(new)) for old, new in (moved or {}).items()),
         reverts=reverts,
+        edited=edited,
         settled_before=None if settled_before is None else checked_date("--settled-before", settled_before),
     )
 

@@ -6,6 +6,7 @@ import secrets
 from collections.abc import Collection
 from datetime import timedelta
 from functools import partial
+from typing import Never
 
 from msgspec.structs import replace
 
@@ -123,6 +124,17 @@ async def give_up(view: View, claimed: DatasetRecord) -> None:
         claimed.name,
         lambda old: replace(old, claimed_by=None) if old.claim_folder == claimed.claim_folder else old,
     )
+
+
+async def begin_again(writer: JobWriter, why: str, news: tuple[str, ...] = ()) -> Never:
+    """The job stays under way, or the nodes would let go of what they have written."""
+
+    def again(record: JobRecord) -> JobRecord:
+        record = replace(record.restarted(), state="loading", files_with_news=record.files_with_news + news)
+        return writer.noted(record, f"beginning the unconfirmed add again, since {why}", failure=not news)
+
+    await writer.write(again)
+    raise Superseded
 
 
 async def found_again(view: View, files: Collection[Named]) -> dict[str, Named]:

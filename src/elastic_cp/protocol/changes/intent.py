@@ -12,15 +12,15 @@ from elastic_cp.protocol.changes.add import add_steps, file_order, files_read_ag
 from elastic_cp.protocol.changes.notes import Notes
 from elastic_cp.protocol.changes.removal import dropped_days, erase_steps, receipts, undone, unload_guard
 from elastic_cp.protocol.changes.verdicts import late_options
-from elastic_cp.protocol.core.datasets import Change, DatasetRecord
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.storage import saved_records
 from elastic_cp.protocol.windows.versions import as_said, complete_options, existing
 from elastic_cp.tensor.days.calendar import day_of
-from elastic_cp.tensor.source import Schema
+from elastic_cp.tensor.source import BY_ADD, Schema
 from elastic_cp.tensor.stored import erasures, filter_erasure, precedence, schemas
-from elastic_cp.tensor.stored.columns import week_of
+from elastic_cp.tensor.stored.columns import sunday_of, week_of
 
 
 @dataclass
@@ -45,15 +45,27 @@ class Intent:
         return files_read_again.without_week(self.dataset, int(week_of(day_of(day))), self.notes.added)
 
     def guards_overlaps(self, columns: Schema) -> bool:
-        """Where equal rows are usual, two tables of counts or without dates may have the very same."""
-        may_be_equal = self.dataset.equal_rows_are_usual and (columns.value or not columns.dated_mode)
+        """Where equal rows are usual, two days' tables without dates may have the very same."""
+        may_be_equal = self.dataset.equal_rows_are_usual and not columns.dated_mode
         return not (self.view.spec.options.allow_overlap or may_be_equal)
 
     @property
+    def keeps_hashes(self) -> bool:
+        """Of rows that have lost. With `--order added` they also tell an edited file from a new one."""
+        orders = self.dataset.options.order, self.view.spec.options.order
+        return not self.dataset.reverts or BY_ADD in orders
+
+    @property
+    def recognized(self) -> Recognized:
+        return (self.inputs and self.inputs.recognized) or Recognized()
+
+    @property
     def refilled_week(self) -> int | None:
-        """An unloaded one that the add says is whole again. The first date only takes a drop back."""
-        day, before = self.change.refills, self.claimed.before
-        week = int(week_of(day_of(day))) if day and day > (before or date.min) else None
+        """An unloaded one that the add says is whole again. The first date only takes a drop back,
+        unless its week has no other."""
+        day, before = self.change.refills, day_of(self.claimed.before or date.min)
+        is_said = day and (day_of(day) > before or day_of(day) == before == sunday_of(week_of(before)))
+        week = int(week_of(day_of(day))) if day and is_said else None
         return week if week in self.dataset.unloaded else None
 
     @property
@@ -110,7 +122,8 @@ async def _plan_add(own: Intent, listing: add_steps.Listing) -> None:
     await complete_options(view, options)
     await late_options.refuse(view, own.dataset)
     own.dataset = file_order.as_told(own.dataset, own.notes, own.change, options)
-    own.notes = files_read_again.unguarded(own.notes, dataset, own.dataset)
+    if own.keeps_hashes:
+        own.notes = files_read_again.unguarded(own.notes, dataset, own.dataset)
     own.inputs, own.notes, own.has_moved_files = await add_steps.planned(
         view, own.dataset, own.notes, listing
     )

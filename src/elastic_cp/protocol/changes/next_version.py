@@ -8,16 +8,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from elastic_cp.protocol.changes import lists, lost_files, write_steps
+from elastic_cp.protocol.changes import claims, lists, lost_files, write_steps
 from elastic_cp.protocol.changes import messages as m
 from elastic_cp.protocol.changes import notes as notes_of
-from elastic_cp.protocol.changes.add import add_steps, file_order, files_read_again, new_rows
+from elastic_cp.protocol.changes.add import add_steps, file_order, files_read_again, identity, new_rows
 from elastic_cp.protocol.changes.intent import Intent
 from elastic_cp.protocol.changes.notes import Added, Notes
 from elastic_cp.protocol.changes.removal import dropped_days, erase_steps, tombstones
 from elastic_cp.protocol.changes.verdicts import spellings
 from elastic_cp.protocol.core import row_counts
-from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, Recognized, TileFile
+from elastic_cp.protocol.core.datasets import Changed, DatasetRecord, TileFile
 from elastic_cp.protocol.core.tasks import beside
 from elastic_cp.protocol.load import grid_choice, row_checks, shuffle_steps
 from elastic_cp.tensor.audit.findings import require_equal
@@ -63,6 +63,8 @@ async def write(intent: Intent, begun: Changed, *, defers: bool) -> NextVersion:
     if inputs or intent.change.before:
         days_dropped = dropped_days.check(dataset, intent.change, written.columns, written.counts.rows_by_day)
     new, outcome = await _record(intent, written), written.counts.contests
+    if news := identity.with_news(dataset, intent.change, notes.added, intent.recognized.edited, outcome):
+        await claims.begin_again(view.writer, "a file under a stored name has new corrections", news)
     if inputs:
         await new_rows.judge(intent, inputs, new, written.plan, written.reply)
         files = [*notes.added, *written.added]
@@ -137,7 +139,7 @@ async def _write_ranges(
 def _plan(intent: Intent, columns: Schema, grid: Grid, before: date | None) -> tuple[Plan, list[Added]]:
     """With those of the files that are read which are new."""
     dataset, inputs, notes, read = intent.dataset, intent.inputs, intent.notes, new_rows.noted(intent)
-    known, fresh = ((inputs and inputs.recognized) or Recognized()).again, itertools.count(len(notes.added))
+    known, fresh = intent.recognized.again, itertools.count(len(notes.added))
     numbers = [known[own.path] if own.path in known else next(fresh) for own in read]
     added = [own for own in read if own.path not in known]
     files, file_of_piece = [*notes.added, *added], add_steps.file_of_piece(inputs, numbers)
@@ -154,9 +156,9 @@ def _plan(intent: Intent, columns: Schema, grid: Grid, before: date | None) -> t
         today=today,
         undated_days=files_read_again.undated_days(again, notes.added),
         refilled=files_read_again.to_refill(dataset, notes.added, known.values()),
-        rehashes=any(notes.added[at].lacks_hashes for at in known.values()),
+        rehashes=any(notes.added[at].lacks_hashes or at in intent.recognized.edited for at in known.values()),
         finds_copies=dataset.equal_rows_are_usual,
-        reverts=dataset.reverts,
+        reverts=None if dataset.reverts and intent.keeps_hashes else dataset.reverts,
         unhashed=file_order.unhashed(dataset, notes, intent.change, files, before) if has_contests else None,
     )
     return plan, added

@@ -12,7 +12,6 @@ It first writes that version, as any add does. It then fits it, as a rule in the
 
 import asyncio
 from functools import partial
-from typing import Never
 
 from msgspec.structs import replace
 
@@ -24,7 +23,7 @@ from elastic_cp.protocol.core.records import Inputs, Spec
 from elastic_cp.protocol.core.stored import Stored
 from elastic_cp.protocol.core.tasks import Signal, first
 from elastic_cp.protocol.epochs.uncommitted import Uncommitted
-from elastic_cp.protocol.epochs.view import JobWriter, Recover, Superseded, View
+from elastic_cp.protocol.epochs.view import JobWriter, Recover, View
 from elastic_cp.protocol.load import open_steps
 from elastic_cp.protocol.storage.late_saves import AwaitSaves
 from elastic_cp.protocol.storage.replication import SAVED_AT_COPIES
@@ -51,7 +50,7 @@ class Refresh:
         self._view = view
         self._opened.notify()
         if self.is_adding and self._writer.record.pin:
-            await self._begin_again("its coordinator was lost")
+            await claims.begin_again(self._writer, "its coordinator was lost")
         own, is_alive = self._writer.uncommitted, view.cluster.members.is_alive
         if own and not all(is_alive(node) for nodes in own.unsaved.values() for node in nodes):
             await own.saved.wait()
@@ -93,7 +92,7 @@ class Refresh:
                 await first(self._commit(view, claimed, dataset, changed), until_one_is_lost())
             except (Recover, Refused) as error:
                 if all(map(view.cluster.members.is_alive, view.members)):
-                    await self._begin_again(str(error) or "its claim or its copies were lost")
+                    await claims.begin_again(self._writer, str(error) or "its claim or its copies were lost")
             if self._writer.uncommitted:
                 await self._opened.until(lambda: self._view is not view)  # noqa: B023
                 view = self._view
@@ -119,13 +118,3 @@ class Refresh:
         await claims.commit(view, claimed, new.with_holders(saved), changed, own.loaded)
         self._writer.uncommitted = None
         own.confirmed.set()
-
-    async def _begin_again(self, why: str) -> Never:
-        """The job stays under way, or the nodes would let go of what they have written."""
-        text = f"beginning again, since {why} before the add was confirmed"
-        await self._writer.write(
-            lambda record: self._writer.noted(
-                replace(record.restarted(), pin=None, state="loading"), text, failure=True
-            )
-        )
-        raise Superseded

@@ -140,6 +140,8 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     """The user says whether the feed takes corrections back."""
     settled_before: date | None = None
     """The first day that the feed may still correct, among those whose corrections have no hashes."""
+    edited: bool = False
+    """The user says that changed files only lack erased riders, where no hashes tell."""
     refills: date | None = None
     """Takes back the drop of this day and later ones; or says that this day's unloaded week is whole."""
 
@@ -226,7 +228,7 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     no_key: bool = False
     """An add has said that every row counts, whatever ids its files have."""
     equal_rows_are_usual: bool = False
-    """No add is refused for rows that equal others."""
+    """An add is refused for rows that equal others only if they look like a copy."""
     tile_files: tuple[TileFile, ...] = ()
     lost_files: tuple[TileFile, ...] = ()
     """These have no tiles and no index, but the hashes of `tensor/stored/lost_rows.py`."""

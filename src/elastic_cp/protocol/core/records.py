@@ -377,6 +377,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """How often it has begun again. Each run lists the inputs anew."""
     restarts: int = 0
     """Those of them that a user has asked for."""
+    files_with_news: tuple[str, ...] = ()
+    """Of an add: the digests of files that it took for edited ones, until it had read them."""
     rewrites: int = 0
     """How often an input file may have been written to while it was read."""
     rereads: int = 0
@@ -597,6 +599,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             run=self.run + 1,
             epoch=self.epoch + 1,
             waited_in=self.epoch + 1,
+            pin=None if self.change else self.pin,
             layout=None,
             searches={},
             manifests=(),

@@ -58,6 +58,10 @@ def week_of(day: Numbers) -> Numbers:
     return (day + 3) // 7  # 1970 began on a Thursday.
 
 
+def sunday_of(week: Numbers) -> int:
+    return 7 * int(week) + 3
+
+
 def stored_form(schema: Schema, long_mode: int, ranges: int = 1, pieces: int = 0, rows: int = 0) -> RowFormat:
     """In which an add's rows travel."""
     return RowFormat.for_rows(schema, range_grid(len(schema.modes), long_mode, ranges), pieces, rows)

@@ -55,8 +55,9 @@ class Outcome(msgspec.Struct, frozen=True):
     """Its rows of this dropped day remove kept ones, and nothing suggests that they ever came before."""
     hashed: list[tuple[int, int]] = []
     """The file's rows have lost to different ones, of any file."""
-    unseen: list[tuple[int, int]] = []
-    """The file is read again, and so many of its rows differ from the stored ones and have never lost."""
+    unseen: list[tuple[int, int, int]] = []
+    """The file is read again, and its rows differ from stored ones and have no hash. With a 1, they would
+    have one if they had lost before. That is not sure for incomplete rows, whose days may be stand-ins."""
     written: list[tuple[int, int]] = []
     """They were written to the next version's tiles."""
 
@@ -199,18 +200,14 @@ class Contest:
         remembered = known.hashes if known else hashes[:0]
         is_noted = is_hashed & is_among(hashes, remembered)
         days = np.maximum(field.sorted(self._hasher.days(field.rows)), 0)
-        is_read_again = (
-            field.is_new & ~self._are_fresh(field) & (days >= (unhashed.before if unhashed else 0))
-        )
-        has_lost_unnoted = (
-            is_hashed & is_read_again & (field.places < field.stored) & ~field.equals(field.stored)
-        )
+        is_read_again = is_hashed & field.is_new & ~self._are_fresh(field)
+        is_other = is_read_again & (field.places < field.stored) & ~field.equals(field.stored)
+        has_lost_unnoted = is_other & (days >= (unhashed.before if unhashed else 0))
         has_lost = is_noted | is_hashed & is_among(hashes, hashes[has_lost_unnoted])
-        if (is_unseen := has_lost_unnoted & ~is_noted).any():
-            is_unseen &= field.sorted(~self._are_erased(field.rows) & (field.rows.columns[VOID] == 0))
-            self._note(
-                unseen=_counted(is_unseen & (days >= (unhashed.first_day if unhashed else 0)), field.files)
-            )
+        if (is_unseen := is_other & ~is_noted & (days >= (unhashed.first_day if unhashed else 0))).any():
+            is_unseen &= field.sorted(~self._are_erased(field.rows))
+            is_sure = has_lost_unnoted & field.sorted(each(field.rows.columns[VOID], field.rows.size) == 0)
+            self._note(unseen=_counted(is_unseen, field.files, is_sure))
         is_marked = is_hashed & is_among(hashes ^ _MARK, remembered)
         if self._reverts is None:
             self._note(reverted=_counted(self._are_reverts(field, has_lost), field.files))

@@ -25,11 +25,12 @@ from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.repeats.counts import Equals
 from elastic_cp.tensor.scatter.row_format import Coding, RowFormat
-from elastic_cp.tensor.stored import giants, long_keys, row_matcher
+from elastic_cp.tensor.stored import copies, giants, long_keys, row_matcher
 from elastic_cp.tensor.stored.bulk import Bulk, Limits
 from elastic_cp.tensor.stored.columns import (
     FILE,
     QUARTERS_A_DAY,
+    VALUE,
     VOID,
     Column,
     Numbers,
@@ -41,7 +42,6 @@ from elastic_cp.tensor.stored.columns import (
     week_of,
 )
 from elastic_cp.tensor.stored.contests import Contest, Outcome, Unhashed, summed
-from elastic_cp.tensor.stored.copied_days import Copies, Count
 from elastic_cp.tensor.stored.erasures import Erased, Met
 from elastic_cp.tensor.stored.file_reader import (
     Cut,
@@ -108,7 +108,7 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     rehashes: bool = False
     """All rows that are read again meet the stored ones, for the hashes of those that have lost."""
     finds_copies: bool = False
-    """Equal rows are usual, so the matcher looks for days that come again."""
+    """Equal rows are usual, so the matcher looks for copies, in which values agree too."""
 
     @property
     def long_column(self) -> Column:
@@ -134,8 +134,12 @@ class Plan(msgspec.Struct, frozen=True, eq=False):
     @property
     def matched_columns(self) -> list[int]:
         """What is read of a file that is only held against the new rows."""
-        compared = row_matcher.compared_columns(columns_of(self.form), has_key=self.ranks is not None)
-        return sorted({*compared, VOID, FILE, self.dated or VOID})
+        return sorted({*self.compared, VOID, FILE, self.dated or VOID})
+
+    @property
+    def compared(self) -> list[int]:
+        found = row_matcher.compared_columns(columns_of(self.form), has_key=self.ranks is not None)
+        return sorted({*found, VALUE}) if self.finds_copies and self.form.schema.value else found
 
     def days_to_match(self, new: "NewRows") -> Array | None:
         """On which stored rows can equal new ones. A key can recur on any."""
@@ -162,7 +166,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     equal_to_stored: list[tuple[int, int, int]]
     sampled: dict[int, int]
     """Both as in the matcher."""
-    copied: list[Count]
+    copied: np.ndarray
+    """As `copies.py` has them."""
     timed: list[str]
     """The columns of times in which it has met a time of day."""
     weeks_of_files: list[tuple[int, int]]
@@ -192,7 +197,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
             Equals.total([own.equals for own in parts]),
             summed(own.equal_to_stored for own in parts),
             by_key(own.sampled for own in parts),
-            summed(own.copied for own in parts),
+            copies.total([own.copied for own in parts]),
             sorted(set().union(*(own.timed for own in parts))),
             sorted(set().union(*(own.weeks_of_files for own in parts))),
             sum(own.passed_over for own in parts),
@@ -247,7 +252,9 @@ class Rewriter:
         self._plan, self._files, self._replaced, self._most_bytes = plan, files, replaced, held_bytes
         low, self._high = ends
         self._columns, self._fields, self._dated = columns_of(plan.form), fields_of(plan.form), plan.dated
-        self._matcher = Matcher(self._columns, plan.file_of_piece, plan.ranks, plan.form.schema)
+        self._matcher = Matcher(
+            self._columns, plan.compared, plan.file_of_piece, plan.ranks, plan.form.schema
+        )
         self._matched, self._pool, self._pages = plan.matched_columns, pool, Writer(pool)
         self._file_bytes = file_bytes(plan.stored_rows + plan.form.rows, held_bytes)
         self._lists: dict[int, Labels] = {}
@@ -264,10 +271,10 @@ class Rewriter:
         self._days = (
             self._lists[self._dated].values // QUARTERS_A_DAY if self._dated else np.zeros(1, np.int64)
         )
-        self._copies: Copies | None = None
+        self._copies: copies.Copies | None = None
         self._compares_files = plan.finds_copies and len(np.unique(plan.file_of_piece)) > 1
         if plan.finds_copies and self._dated and (files or self._compares_files):
-            self._copies = Copies(self._matcher, self._dated, self._days)
+            self._copies = copies.Copies(self._matcher, self._dated, self._lists[self._dated].values)
         self._weeks, places = np.unique(week_of(np.append(self._days, UNDATED)), return_inverse=True)
         self._week_by_code = places.astype(np.min_scalar_type(len(self._weeks)))
         """The last is for the rows without a date."""
@@ -462,7 +469,7 @@ class Rewriter:
             matcher.equals(),
             sorted((*pair, rows) for pair, rows in matcher.equal_to_stored.items()),
             dict(matcher.sampled),
-            self._copies.counts() if self._copies else [],
+            self._copies.sums() if self._copies else copies.NO_SUMS,
             timed,
             sorted(self._weeks_of_files),
             self._passed_over,

@@ -56,10 +56,15 @@ def by_file(origins: Array) -> dict[int, Array]:
 
 class Matcher:
     def __init__(
-        self, columns: Sequence[Column], file_of_piece: Array, ranks: Array | None, schema: Schema
+        self,
+        columns: Sequence[Column],
+        compared: list[int],
+        file_of_piece: Array,
+        ranks: Array | None,
+        schema: Schema,
     ) -> None:
         """`ranks` has each input file's place by name, if there is a key."""
-        self.compared = compared_columns(columns, has_key=ranks is not None)
+        self.compared = compared
         self.superseded = self.equal_rows = 0
         self.equal_to_stored = Counter[tuple[int, int]]()
         """By a new file's first piece and a stored file's number, the new rows that equal a stored one."""

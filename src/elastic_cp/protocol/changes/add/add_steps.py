@@ -159,7 +159,7 @@ async def _to_read(
         again = files_read_again.to_read(
             dataset, now, [] if is_table else paths, emptied.union(named), options, view.spec.inputs
         )
-        numbers = {named[at].file.path: at for at in again if at in named}
+        numbers = {named[at].file.path: at for at in sorted({*again, *recognized.edited}) if at in named}
         lacking = dataset.lacking.union(files_read_again.to_refill(dataset, now.added, again))
         read = (replace(named[at], is_counted=at not in lacking) for at in numbers.values())
         return [*read, *new], replace(recognized, again=numbers)

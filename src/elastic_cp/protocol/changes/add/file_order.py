@@ -94,13 +94,6 @@ def question_of_reverts(fact: str) -> InputError:
     )
 
 
-def has_changed(path: str, dataset: DatasetRecord) -> InputError:
-    return InputError(
-        f"{path} has changed since it was added to dataset {dataset.name}, and nothing was added. Leave it "
-        "out or put it back, and send new or corrected rows in a file with another name that sorts after it"
-    )
-
-
 def as_told(dataset: DatasetRecord, notes: Notes, change: Change, options: InputOptions) -> DatasetRecord:
     """The same object unless the add says something new of corrections."""
     if change.reverts is not None and not options.key:
@@ -227,18 +220,18 @@ async def refuse_doubts(
     """The first so many `files` were `stored` before the add."""
     options, plan = view.spec.options, inputs.recognized or Recognized()
     compute, read = view.cluster.host.threads.compute, set(plan.again.values())
-    for at in (at for at, _ in outcome.unseen if at in plan.edited):
-        raise has_changed(files[at].path, dataset)
     if options.order is None:
         gone = await _gone_rivals(view, inputs, files, stored, outcome)
         await compute(lambda: _refuse_other_names(files, stored, outcome, gone))
     if not (options.allow_overlap or options.order_column):
         await compute(lambda: _refuse_hidden_places(files, stored, outcome))
-    if not (options.allow_overlap or options.order_column or dataset.reverts):
+    if options.allow_overlap or dataset.reverts:
+        return
+    if not options.order_column:
         await compute(lambda: _refuse_unread_copies(files, stored, outcome, read))
-    if not options.allow_overlap and (doubted := _doubted(files, outcome)):
+    if doubted := _doubted(files, outcome):
         raise _question_of_days(files, doubted, dataset.unhashed_before)
-    for at, rows in () if options.allow_overlap else sorted(outcome.reverted, key=lambda own: -own[1]):
+    for at, rows in sorted(outcome.reverted, key=lambda own: -own[1]):
         raise question_of_reverts(
             f"{files[at].name(at)} has {rows:,} rows that were corrected since they first came"
         )

@@ -26,7 +26,7 @@ from elastic_cp.protocol.epochs.view import some
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.days.counts import UNDATED
 from elastic_cp.tensor.source import BY_ADD, InputOptions
-from elastic_cp.tensor.stored.columns import week_of
+from elastic_cp.tensor.stored.columns import sunday_of, week_of
 from elastic_cp.tensor.stored.range_rewrite import Plan
 
 
@@ -55,13 +55,14 @@ def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple
     added = [replace(own, lacks_before=max(own.lacks_before or end, end)) for own in notes.added]
     for at, own in enumerate(added):  # Once some files are back, their tiles may seem to have the others too.
         if own.undated_day is None and not has_key and _may_lack_undated(dataset, at, own, day_of(first)):
-            added[at] = replace(own, undated_day=end - 1)
+            last = sunday_of(max(own.weeks or [0])) if any(own.weeks or ()) else end
+            added[at] = replace(own, undated_day=min(last, end - 1))
     return replace(dataset, before=first), replace(notes, added=tuple(added))
 
 
 def unguarded(notes: Notes, old: DatasetRecord, new: DatasetRecord) -> Notes:
     """The same object unless `--settled-before` has ended the question about some days."""
-    if new.reverts or new.unhashed_before >= old.unhashed_before:
+    if new.unhashed_before >= old.unhashed_before:
         return notes
     first = week_of(new.unhashed_before) - 1
     added = (

@@ -5,8 +5,8 @@ Rules:
   skipped wherever it lies, and keeps its place in the order.
 - Other bytes at a stored file's path are that file if they have just its stored rows after an erasure. They
   are a new one if that file is found elsewhere, or with `--order added`. Otherwise they are refused.
-- With that order, such a file may also correct its superseded rows again. So it is read again, and refused
-  if a row has never lost. Where no hashes tell that, it is refused unless it has shrunk.
+- With that order, such a file may also correct its superseded rows again. So it is read again, and is a new
+  file after all if a row has never lost. Where no hashes tell that, the user is asked.
 - A second copy beside the first is a file of its own only on the user's word, and where that would matter.
 - A table from memory is one input. It is in only if all its parts are.
 """
@@ -21,7 +21,7 @@ from elastic_cp.errors import InputError
 from elastic_cp.protocol.changes.add import changed_files, file_checks, file_order
 from elastic_cp.protocol.changes.add.paths import moved
 from elastic_cp.protocol.changes.notes import Added, Notes
-from elastic_cp.protocol.core.datasets import DatasetRecord, Recognized
+from elastic_cp.protocol.core.datasets import Change, DatasetRecord, Recognized
 from elastic_cp.protocol.core.records import Source
 from elastic_cp.protocol.epochs.view import View
 from elastic_cp.protocol.listing.inputs import describe
@@ -31,7 +31,7 @@ from elastic_cp.tensor.input.files import refuse_twins
 from elastic_cp.tensor.input.formats import table_suffix
 from elastic_cp.tensor.input.formats.lines import codec_of
 from elastic_cp.tensor.source import BY_ADD, InputFile, InputOptions
-from elastic_cp.tensor.stored.columns import week_of
+from elastic_cp.tensor.stored.contests import Outcome
 
 
 def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
@@ -46,7 +46,6 @@ def relocated(added: Sequence[Added], plan: Recognized) -> tuple[Added, ...]:
         plain = plan.plain.get(at) or own.plain_digest or (own.digest if at in plan.compressed else None)
         if (place := moved(own.place, moves)) != own.place:
             own = replace(own, place=place, origin=own.origin or own.place)
-        own = replace(own, lacks_hashes=own.lacks_hashes or at in plan.edited)
         return replace(
             own, file=replace(file, path=path, mtime_ns=mtime_ns), digest=digest, plain_digest=plain
         )
@@ -82,24 +81,38 @@ async def of_files(
         copies = await compute(lambda: listing.copies(digests, unpacked, read))
     own_files = await _files_of_their_own(view, dataset, listing, copies)
     changed = await compute(lambda: listing.pair([own for own in copies if own.path not in own_files]))
-    trimmed = await _only_trimmed(view, dataset, notes, changed, listing.named)
-    is_by_add, edited, end = options.order == BY_ADD, [], dataset.unhashed_before
-    for at, source in sorted(changed.items()):
-        old, new = notes.added[at], source.file
-        lacks_hashes = dataset.reverts or old.lacks_hashes or old.lacks_before or at in dataset.lacking
-        is_blind = old.is_corrected and (lacks_hashes or (end and min(old.weeks or [0]) <= week_of(end - 1)))
-        is_parquet = table_suffix(new.path) == ".parquet"
-        has_grown = new.rows > old.file.rows if is_parquet else new.size >= old.file.size
-        if at in trimmed and not (is_by_add and is_blind and (has_grown or new.rows == old.file.rows)):
-            edited += [at] * (is_by_add and old.lost_to != () and not lacks_hashes)
-        elif at in trimmed or not is_by_add:
-            raise file_order.has_changed(new.path, dataset)
-        else:
-            listing.new[new.path] = listing.named.pop(at)
+    news, is_by_add = view.writer.record.files_with_news, options.order == BY_ADD
+    doubted = {at: own for at, own in changed.items() if digests[own.file.path] not in news}
+    trimmed = await _only_trimmed(view, dataset, notes, doubted, listing.named)
+    for at in sorted(changed.keys() - trimmed):
+        if not is_by_add:
+            raise InputError(
+                f"{changed[at].file.path} has changed since it was added to dataset {dataset.name}, and "
+                "nothing was added. Leave it out or put it back, and send new or corrected rows in a file "
+                "with another name that sorts after it"
+            )
+        listing.new[changed[at].file.path] = listing.named.pop(at)
+    edited = tuple(at for at in sorted(trimmed) if is_by_add and notes.added[at].lost_to != ())
     if not options.key:
         await compute(lambda: listing.refuse_other_forms(allow_overlap=options.allow_overlap))
     recognized = await compute(lambda: listing.recognized(digests, unpacked))
-    return listing.named, list(listing.new.values()), replace(recognized, edited=tuple(edited))
+    return listing.named, list(listing.new.values()), replace(recognized, edited=edited)
+
+
+def with_news(
+    dataset: DatasetRecord, change: Change, files: Sequence[Added], edited: Container[int], outcome: Outcome
+) -> tuple[str, ...]:
+    """The digests of those `edited` files that have turned out to be new ones."""
+    unseen, unread = [own for own in outcome.unseen if own[0] in edited], dataset.lacking
+    sure = (at for at, is_sure, _ in unseen if is_sure and at not in unread)
+    news = {at for at in sure if not (files[at].lacks_hashes or files[at].lacks_before)}
+    if unseen and not (news or change.edited):
+        raise InputError(
+            f"{files[unseen[0][0]].path} has changed, and some of its rows differ from later files'. Dataset "
+            f"{dataset.name} has no hashes to tell if it had those before. Nothing was added. Say --edited "
+            "if only erased riders were removed; or rename it if it has new corrections"
+        )
+    return tuple(files[at].digest for at in sorted(news))
 
 
 async def of_table(

@@ -2,7 +2,7 @@
 
 An add is refused if over `SUSPECT_SHARE` of a new file's rows equal stored ones, or as many as that share of
 one stored file. Nothing excuses such rows but the user's word, since no evidence tells a rider's second tap
-from the first one sent again. Where equal rows are usual, only a day that comes again is refused.
+from the first one sent again. Where equal rows are usual, `copies.py` judges in its place.
 """
 
 from collections import Counter
@@ -16,7 +16,7 @@ from elastic_cp.protocol.core.records import Inputs
 from elastic_cp.protocol.load import shuffle_steps
 from elastic_cp.tensor.days.calendar import date_of
 from elastic_cp.tensor.repeats.shared_rows import SUSPECT_SHARE
-from elastic_cp.tensor.stored.copied_days import OF_THE_ADD, TOGETHER, first_copied
+from elastic_cp.tensor.stored.copies import first_copy
 from elastic_cp.tensor.stored.range_rewrite import Counts
 
 
@@ -43,17 +43,13 @@ def overlap_among(
 
 def refuse_stored_rows(old: DatasetRecord, inputs: Inputs, added: Sequence[Added], counts: Counts) -> None:
     name, files = old.name, [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
-    if copied := first_copied(counts.copied, old.rows_by_day):
-        new, other, day, rows = copied
-        source = added[other].name(other) if other >= 0 else "several files"
-        holder = (
-            f"{files[OF_THE_ADD - other].path} has"
-            if other <= OF_THE_ADD
-            else f"dataset {name} has from {source}"
-        )
+    if copy := first_copy(counts.copied):
+        new, (other, is_stored) = copy.new // 2, divmod(copy.other, 2)
+        source = "several files" if other < 0 else added[other].name(other) if is_stored else None
+        holder = f"dataset {name} has from {source}" if source else f"{files[other].path} has"
         raise InputError(
-            f"{'this add' if new == TOGETHER else files[new].path} repeats {rows:,} rows of {date_of(day)} "
-            f"that {holder}, each exactly as often, and they would count twice. Leave out the rows that "
+            f"{'this add' if new < 0 else files[new].path} repeats {copy.rows:,} rows of {date_of(copy.day)} "
+            f"that {holder}, each about as often, and they would count twice. Leave out the rows that "
             "come again; or say --allow-overlap for this add, if all count"
         )
     equal, sampled = {(piece, stored): rows for piece, stored, rows in counts.equal_to_stored}, counts.sampled
