@@ -1,4 +1,4 @@
-"""python benchmarks/changes.py generated|disturbed|real [--data FOLDER] [--seed N] [--trials N]
+"""python benchmarks/changes.py KIND [--data FOLDER] [--seed N] [--trials N]
 
 It calibrates the comparison. Sums by label and day go straight to that, so that many weeks can be tried.
 benchmarks/changes_in_fits.py measures the same through fits. FOLDER has `baybikes-2014-trips.csv.gz` and
@@ -47,6 +47,8 @@ class Tally:
     held: list[bool] = field(default_factory=list)
     found: list[bool] = field(default_factory=list)
     sized: list[bool] = field(default_factory=list)
+    sure: list[bool] = field(default_factory=list)
+    """Whether a change was found that has the size which the output says it finds nine times in ten."""
 
     def unchanged(self, *tables: Comparison, more: bool = False) -> None:
         self.reports.append(more or any(own.listed.any() or own.total.listed for own in tables))
@@ -60,6 +62,7 @@ class Tally:
 
     def __str__(self) -> str:
         names = {"reports": "list anything", "held": "intervals hold", "found": "found", "sized": "sized"}
+        names["sure"] = "found at the stated size"
         shares = ((name, own) for key, name in names.items() if (own := getattr(self, key)))
         return "; ".join(f"{name} {np.mean(own):.1%} of {len(own):,}" for name, own in shares)
 
@@ -101,8 +104,10 @@ def counts_of(sums: np.ndarray, first: datetime.date = MONDAY, squares: np.ndarr
     return Counts(Period(dates), range(len(sums)), sums.astype(float), squares)
 
 
-def drawn(feed: Feed, weeks: int, random: np.random.Generator, axis: int, change: float) -> list[Comparison]:
-    """By station and by fare. The first label of that axis has 20,000 taps a week, and then changes."""
+def drawn(
+    feed: Feed, weeks: int, random: np.random.Generator, axis: int, change: float, row: int = 0
+) -> list[Comparison]:
+    """By station and by fare. A row of that axis changes. The first has 20,000 taps a week."""
     stations = (
         120_000 * np.arange(1, feed.stations + 1) ** -feed.skew * random.lognormal(0, 0.3, feed.stations)
     )
@@ -119,7 +124,7 @@ def drawn(feed: Feed, weeks: int, random: np.random.Generator, axis: int, change
         + feed.weather * random.normal(size=(weeks, 7))
     )
     rates = np.outer(stations, fares)[..., None, None] * WEEKDAYS * np.exp(noise)
-    np.moveaxis(rates, axis, 0)[0, :, -1] *= 1 + change
+    np.moveaxis(rates, axis, 0)[row, :, -1] *= 1 + change
     taps = random.poisson(rates / feed.party).reshape(feed.stations, 4, -1)
     if feed.party > 1:
         taps = taps + random.negative_binomial(taps.clip(1), 1 / feed.party) * (taps > 0)
@@ -161,6 +166,19 @@ def generated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
         tally.unchanged(*drawn(feed, earlier + 1, random, 0, 0.0))
         axis, change = trial % 2, random.choice([-PLANTED_CHANGE, PLANTED_CHANGE])
         tally.planted(drawn(feed, earlier + 1, random, axis, change)[axis], 0, change)
+    return tally
+
+
+def stated(feed: Feed, earlier: int, seed: int, trials: int) -> Tally:
+    """A week is drawn twice, the second time with a change of the size that the first says it can tell."""
+    tally = Tally()
+    for trial in range(trials):
+        axis, sign = trial % 2, (-1, 1)[trial // 2 % 2]
+        week = partial(drawn, feed, earlier + 1)
+        sure = week(np.random.default_rng([seed, earlier, trial]), axis, 0.0)[axis].sure
+        row, change = int(sure.argmin()), max(sign * sure.min(), -1)
+        table = week(np.random.default_rng([seed, earlier, trial]), axis, change, row)[axis]
+        tally.sure.append(bool(table.listed[row] and table.change[row] * change > 0))
     return tally
 
 
@@ -272,12 +290,20 @@ def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], o
     if kind == "disturbed":
         for event in ("an earlier holiday", "an outage", "a clock change"):
             yield from ((f"{event}, {weeks} earlier", partial(disturbed, event, weeks)) for weeks in (7, 3))
+            if "holiday" not in event:
+                yield f"{event}, 1 earlier", partial(disturbed, event, 1)
+        return
+    if kind == "stated":
+        for name, feed in FEEDS.items():
+            yield from ((f"{name}, {weeks} earlier", partial(stated, feed, weeks)) for weeks in (7, 2, 1))
+        return
+    if kind == "riders":
+        for own in (StandIn, Neighbourhoods, Lines):
+            yield from ((f"{own.__name__}, {weeks} earlier", partial(riders, own, weeks)) for weeks in (7, 1))
         return
     if kind == "generated":
         for name, feed in FEEDS.items():
             yield from ((f"{name}, {weeks} earlier", partial(generated, feed, weeks)) for weeks in (7, 2, 1))
-        for own in (StandIn, Neighbourhoods, Lines):
-            yield from ((f"{own.__name__}, {weeks} earlier", partial(riders, own, weeks)) for weeks in (7, 1))
         return
     for name, cells, earlier, changes in (
         ("bikes", bikes(folder), (7, 1), [0.9]),
@@ -291,7 +317,7 @@ def cases(kind: str, folder: Path) -> Iterator[tuple[str, Callable[[int, int], o
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kind", choices=["generated", "disturbed", "real"])
+    parser.add_argument("kind", choices=["generated", "stated", "riders", "disturbed", "real"])
     parser.add_argument("--data", type=Path, default=Path())
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--trials", type=int, default=400)

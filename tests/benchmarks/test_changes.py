@@ -32,13 +32,11 @@ def test_one_disturbed_day_lists_nothing_and_hides_nothing(event):
     assert sum(tally.reports) <= 1 and 0.9 <= np.mean(tally.held) <= 0.99 and sum(tally.found) >= 18
 
 
-@pytest.mark.xfail(strict=True, reason="one earlier week cannot show what all stations share")
 def test_intervals_hold_with_one_earlier_week_where_fares_vary():
     assert np.mean(changes.generated(changes.FEEDS["fares vary 3% a week"], 1, seed=7, trials=40).held) >= 0.9
 
 
-@pytest.mark.xfail(strict=True, reason="a change of 15% is too near what such fares ordinarily do")
-def test_planted_changes_are_found_where_fares_vary():
-    assert (
-        np.mean(changes.generated(changes.FEEDS["fares vary 3% a week"], 7, seed=7, trials=20).found) >= 0.95
-    )
+@pytest.mark.parametrize("name", ["counting noise", "fares vary 3% a week", "weather of 3% a day"])
+@pytest.mark.parametrize("earlier", [7, 1])
+def test_a_change_of_the_stated_size_is_found_nine_times_in_ten(name, earlier):
+    assert sum(changes.stated(changes.FEEDS[name], earlier, seed=7, trials=20).sure) >= 18

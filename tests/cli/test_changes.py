@@ -6,6 +6,9 @@ import pytest
 
 from elastic_cp import fit
 
+MOVED = 0.04
+"""Of each component's count, where they have doubled or lost most. Sums without cards cannot tell better."""
+
 
 def week(seed, shares=(1, 1, 1, 1)):
     """Four kinds of card whose stations and hours overlap, so that a fit of rank 3 has a choice."""
@@ -36,27 +39,33 @@ def earlier(cluster):
 
 def test_the_same_input_shows_no_change(earlier, cluster):
     again = fit(week(0), warm_start=earlier, cluster=cluster, seed=5)
-    assert [each.before for each in again.summary.changes] == pytest.approx(earlier.weights, rel=0.05)
+    assert [each.before for each in again.summary.changes] == pytest.approx(earlier.weights)
+    assert [each.after for each in again.summary.changes] == pytest.approx(earlier.weights, rel=0.005)
     assert [each.change for each in again.summary.changes] == pytest.approx([0] * 3, abs=1e-9)
     assert "None of these changed" in again.report().read_text()
 
 
 @pytest.mark.parametrize("grid", [None, [1, 2, 2]])
 def test_new_taps_are_counted_in_the_earlier_patterns_on_any_grid(cluster, grid):
-    """Growth and a closed station are no new patterns. The sums have no cards, and so divide less surely."""
+    """Growth, a renamed station and a closed one are no new patterns."""
     earlier, taps = fit(week(0), 4, cluster=cluster), week(1, shares=(2, 1, 0.3, 1))
-    taps = taps[taps["station"] != 14]
+    taps = taps[taps["station"] != 14].replace({"station": {3: 99}})
     warm = fit(taps, warm_start=earlier, cluster=cluster, grid=grid)
     assert warm.summary.unexplained == 0
-    assert [each.after for each in warm.summary.changes] == pytest.approx(
-        counted(earlier, taps), abs=0.02 * len(taps)
-    )
+    assert [each.after for each in warm.summary.changes] == pytest.approx(counted(earlier, taps), rel=MOVED)
+
+
+def test_a_steady_week_is_divided_as_its_cards_would_be_and_with_narrow_intervals(earlier, cluster):
+    taps = week(1).replace({"station": {3: 99}})
+    found = fit(taps, warm_start=earlier, cluster=cluster).summary.changes
+    assert [each.after for each in found] == pytest.approx(counted(earlier, taps), rel=0.005)
+    assert all(-0.1 < each.low < 0 < each.high < 0.1 for each in found)
 
 
 @pytest.fixture(scope="module")
 def half_doubled(earlier, cluster):
     """One kind doubles, which rank 3 has merged with another. Gives the taps, and a summary for each grid."""
-    taps = week(1, shares=(2, 1, 0.3, 1)).replace({"station": {14: 15}})
+    taps = week(1, shares=(2, 1, 0.3, 1)).replace({"station": {3: 99, 14: 15}})
     return taps, [
         fit(taps, warm_start=earlier, cluster=cluster, grid=grid).summary for grid in (None, [1, 2, 2])
     ]
@@ -65,21 +74,19 @@ def half_doubled(earlier, cluster):
 def test_grids_agree_on_a_merged_component_and_lose_no_tap(half_doubled):
     taps, summaries = half_doubled
     first, second = ([*(each.after for each in own.changes), own.unexplained] for own in summaries)
-    assert first == pytest.approx(second, rel=0.02) and sum(first) == pytest.approx(len(taps), rel=0.01)
+    assert first == pytest.approx(second, rel=0.005) and sum(first) == pytest.approx(len(taps), rel=1e-4)
 
 
 def test_all_growth_of_a_part_of_a_component_is_counted_in_it(earlier, half_doubled):
     taps, (summary, _) = half_doubled
-    assert [each.after for each in summary.changes] == pytest.approx(counted(earlier, taps), rel=0.05)
+    assert [each.after for each in summary.changes] == pytest.approx(counted(earlier, taps), rel=MOVED)
 
 
 def test_a_new_pattern_is_set_apart_beside_a_part_that_grew(earlier, half_doubled, cluster):
     taps, _ = half_doubled
     new = taps.sample(1500, random_state=0).assign(station=20, hour=1)
     summary = fit(pd.concat([taps, new]), warm_start=earlier, cluster=cluster).summary
-    assert [each.after for each in summary.changes] == pytest.approx(
-        counted(earlier, taps), abs=0.02 * len(taps)
-    )
+    assert [each.after for each in summary.changes] == pytest.approx(counted(earlier, taps), rel=MOVED)
     assert summary.unexplained == pytest.approx(len(new), rel=0.05)
 
 

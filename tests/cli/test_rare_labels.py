@@ -146,6 +146,22 @@ def test_users_are_counted_as_a_set_counts_them(monkeypatch, seed):
         assert users.users_in(block, mode).tolist() == np.minimum(true, users.HANDFUL).tolist()
 
 
+@pytest.mark.parametrize("kind", [np.uint8, np.uint16, np.float32, np.float64])
+@pytest.mark.parametrize("measured", [1 << 21, 100])
+def test_the_busiest_users_sums_are_bounded_and_closely_if_all_are_read(monkeypatch, kind, measured):
+    random = np.random.default_rng(0)
+    dense = random.poisson(random.lognormal(-1, 1, (60, 1, 1)) * random.random((8, 1)) * random.random(12))
+    cells, values = np.argwhere(dense), dense[dense > 0].astype(kind)
+    block = Block(
+        (8, 60, 12), 1, np.searchsorted(cells[:, 0], np.arange(61)), cells[:, 1:].astype("u2"), values
+    )
+    monkeypatch.setattr(users, "_MEASURED_ENTRIES", measured)
+    for mode, other in ((0, 2), (2, 1)):
+        true = np.sort(dense.sum(axis=other).T)[:, 1 - users.HANDFUL :]
+        found = users.decoded(users.top_users_in(block, mode, dense.sum(axis=(1, 2))))
+        assert (found >= true).all() and (measured < len(cells) or (found <= 1.15 * true).all())
+
+
 HAUNTS = ["Mill Lane", "Zoo"]
 """No group of the other riders has both."""
 

@@ -49,23 +49,20 @@ def closed_but_for(cards, taps_a_day):
     )
 
 
-@pytest.mark.parametrize(
-    ("cards", "taps_a_day"),
-    [
-        (1, 2),
-        (9, 4),
-        (1, 120),
-        pytest.param(
-            9, 8, marks=pytest.mark.xfail(strict=True, reason="a window's riders are not counted by week")
-        ),
-    ],
-)
-def test_a_window_has_no_figure_of_under_ten_riders_in_its_newest_week(cluster, cards, taps_a_day):
-    result = fit(closed_but_for(cards, taps_a_day), 1, modes=MODES, cluster=cluster)
+@pytest.mark.parametrize(("cards", "taps_a_day"), [(1, 2), (9, 4), (1, 120), (9, 8), (5, 25)])
+@pytest.mark.parametrize("grid", [None, [2, 1, 2, 1]])
+def test_a_window_has_no_figure_of_under_ten_riders_in_its_newest_week(cluster, cards, taps_a_day, grid):
+    result = fit(closed_but_for(cards, taps_a_day), 1, modes=MODES, cluster=cluster, grid=grid)
     for named in ({}, period(14, 1)):
         rows = rows_of(changes(result, by="station", **named))
         assert "Stop 03" not in rows.index and rows.after["(withheld)"] > 7 * cards * taps_a_day * (not named)
     assert "Stop 03 has" not in what_changed(result)
+
+
+def test_a_card_for_cash_fares_withholds_no_station_of_a_window(cluster):
+    taps = weeks(8)
+    taps = taps.assign(card=taps.card.mask(taps.index % 4 == 0, "cash"))
+    assert len(changes(fit(taps, 1, modes=MODES, cluster=cluster), by="station")) == len(STATIONS)
 
 
 def test_public_shows_a_mode_without_another_fit(cluster):
@@ -163,10 +160,7 @@ def test_the_hour_that_the_clocks_skip_or_repeat_is_no_anomaly(cluster, first):
         assert not anomalies(result, taps, by, **period(first + 7))
 
 
-@pytest.mark.parametrize(
-    "dark_week",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no fit knows those routes yet"))],
-)
+@pytest.mark.parametrize("dark_week", [1, 0])
 def test_the_routes_of_a_station_that_was_dark_all_week_are_not_listed(cluster, dark_week):
     outage, route = Outage("Stop 03", at(7 * dark_week), at(7 * dark_week + 7)), "station+fare"
     taps, options = outage.taken_from(weeks(2)), {"unknown": outage.listed, "cluster": cluster}
@@ -328,18 +322,48 @@ def test_one_busy_card_is_not_listed_without_a_mode_of_cards(cluster):
     assert not listed(changes(result, by="station"))
 
 
-@pytest.mark.xfail(strict=True, reason="the later input's busiest card is not counted")
-def test_one_busy_card_is_no_anomaly(cluster):
-    assert not anomalies(
-        fit(week(0), 1, modes=MODES, cluster=cluster), with_a_busy_card(week(1)), ["station"]
+@pytest.mark.parametrize("by", [["station"], ["station", "weekday"], ["district"], ["weekday"]])
+@pytest.mark.parametrize("busy_week", [0, 1])
+def test_one_busy_card_is_no_anomaly(cluster, by, busy_week):
+    taps = [with_a_busy_card(week(number)) if number == busy_week else week(number) for number in (0, 1)]
+    earlier = fit(taps[0], 1, modes=MODES, cluster=cluster)
+    assert not anomalies(earlier, taps[1], by, lookup=districts() if "district" in by else None)
+
+
+def test_a_card_that_is_always_busy_hides_no_concert_and_no_holiday(cluster):
+    before, after = (
+        pd.concat([own, own[:3000].assign(card="X", station="Stop 04")]) for own in map(week, (0, 1))
     )
+    concert = week(1, seed=1).assign(station="Stop 04").loc[lambda own: own.time < at(8)][:1500]
+    after = pd.concat([after, concert], ignore_index=True)
+    after = after[(after.time.dt.day_of_week != 4) | (after.index % 3 > 0)]
+    found = anomalies(fit(before, 1, modes=MODES, cluster=cluster), after, ["station", "weekday"])
+    assert {tuple(own.labels.values()) for own in found} == {("Stop 04", 0), (None, 4)}
 
 
-@pytest.mark.xfail(strict=True, reason="taps are divided among components without their riders")
-def test_a_renamed_station_is_no_new_pattern(cluster):
-    later = week(1).replace({"station": {"Stop 00": "Quay"}})
-    earlier = fit(week(0), 3, modes=MODES, cluster=cluster)
-    assert not fit(later, warm_start=earlier, cluster=cluster).summary.unexplained
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_a_crowd_is_an_anomaly_beside_a_busy_card_and_one_for_cash_fares(cluster, is_stored):
+    crowd = week(1, seed=1)[:3000].assign(station="Stop 05")
+    taps = pd.concat([week(0), with_a_busy_card(week(1)), crowd], ignore_index=True)
+    source = taps = taps.assign(card=taps.card.mask((taps.index % 2 == 0) & (taps.card != "X"), "cash"))
+    if is_stored:
+        cluster.dataset("busy").add(
+            taps, modes=["card", "station", "time", "fare"], no_key=True, allow_overlap=True
+        )
+        source = "dataset:busy"
+    earlier = fit(source, 1, modes=MODES, cluster=cluster, **period(0))
+    found = anomalies(earlier, source, ["station"], cluster=cluster, **period(7))
+    assert [own.labels["station"] for own in found] == ["Stop 05"]
+
+
+@pytest.mark.parametrize(("first_day", "is_a_window"), [(7, False), (10, False), (14, True), (7, True)])
+def test_a_renamed_station_is_no_new_pattern(cluster, first_day, is_a_window):
+    taps = weeks(3 if is_a_window else 2, cards=1500)
+    taps.loc[(taps.station == "Stop 00") & (taps.time >= at(first_day)), "station"] = "Quay"
+    result = fit(taps, 3, modes=MODES, cluster=cluster, **{} if is_a_window else period(0))
+    summary = (result if is_a_window else fit(taps, warm_start=result, cluster=cluster, **period(7))).summary
+    assert not (summary.unexplained or summary.changed_components)
+    assert [own.change for own in summary.changes] == pytest.approx([0] * 3, abs=0.04)
 
 
 @pytest.mark.parametrize("periods", [[(0, 14)], [(0, 7), (7, 7)]])

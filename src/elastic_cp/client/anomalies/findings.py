@@ -18,19 +18,21 @@ from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.stored import stored
 from elastic_cp.client.anomalies.units import common_unit, label_worths, require_like_unit, require_like_value
 from elastic_cp.client.changes.verdict import CLOSED
-from elastic_cp.client.changes.weeks import Weeks
+from elastic_cp.client.changes.weeks import Slack, Weeks
 from elastic_cp.client.groups import Grouping
 from elastic_cp.client.notes import warn
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import Doubts, doubts_of
+from elastic_cp.client.results.odd_hours import cut_short, ordinary_cells
 from elastic_cp.client.results.withheld import may_be_withheld
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days import incomplete
+from elastic_cp.tensor.days import calendar, incomplete
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
 from elastic_cp.tensor.days.incomplete import Incomplete
+from elastic_cp.tensor.input.columns.timestamps import HOUR_S
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions
 
@@ -87,15 +89,25 @@ def findings(
 
     now, earlier, parts = count(margin, options), list[Period](), list[Array]()
     first = modelled(results[0], axes, clock, now, unit)
-    shares = outages.observed(results[0], options, margin, axes, first)
+    texts, hours = {own.mode: own.texts for own in axes}, outages.hours_of_cells(results[0], axes)
+    layout = texts, hours, now.cells.shape, asked.is_by_hour
+    named = [*filter(None, (options.since, options.until))]
+    ends = [calendar.date_of(day) for day, _ in margin.days] + named * (bool(margin.days) or len(named) > 1)
+    later_list, spans = outages.listed(results[0], options, margin), [own.summary.ends for own in results]
+    shares, dimmed = ordinary_cells(ends, [day for own in spans for day in own], *layout, [later_list])
+    shares, dimmed_before = shares * outages.observed(results[0], options, margin, axes, first), 0.0
     for summed, result in zip(inputs, results, strict=True):
         held = [axis for axis in axes if axis.mode in result.exported_modes]
         own = first if result is results[0] else modelled(result, held, clock, now, unit)
         if len(held) < len(axes):
             own = spread(own, result, axes, now.cells + (1 - shares) * first.cells)
-        part = 1.0 * (outages.known(result, axes, clock, own) & ~_withheld(result, axes, now))
+        its = msgspec.convert(result.summary.options, InputOptions)
+        lists = later_list, outages.listed(result, its, summed)
+        part, share = ordinary_cells(result.summary.ends, ends, *layout, lists)
+        part = part * (outages.known(result, axes, clock, own) & ~_withheld(result, axes, now))
+        dimmed_before += share / len(results)
         if summed:
-            true = count(summed, its := msgspec.convert(result.summary.options, InputOptions))
+            true = count(summed, its)
             # A counted period that is too wide for its days cannot be cut to the input's.
             if not (clock and clock.slots == 1) or _has_the_days_of(true, now):
                 part = part * outages.exact(outages.observed(result, its, summed, axes, own), true)
@@ -105,6 +117,8 @@ def findings(
         earlier.append(own)
         parts.append(part / (1.0 if clock else length_ratio(margin, options, result)))
     is_judged, are_whole = _whole_days(now, earlier)
+    if asked.is_by_hour:
+        shares = shares * _uncut(now, earlier[0], options.day_starts_s // HOUR_S)
     is_compared = is_judged[:, None] & functools.reduce(np.logical_or, parts, np.zeros(now.cells.shape, bool))
     due = first.cells * shares * is_judged[:, None]
     _name_the_unknown(now.cells * is_judged[:, None], due, is_compared, results[0])
@@ -118,8 +132,8 @@ def findings(
     exposure = np.stack(np.broadcast_arrays(*map(_narrowed, exposures)))
     sums = np.stack([own.cells for own in (now, *earlier)]) * (exposure > 0)
     more = _incomplete(margin) - _incomplete_before(results, margin)
-    lost, gained = max(more, 0) + erased * due.sum(), max(-more, 0)
-    cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), lost, gained)
+    slack = Slack(max(-more, 0), dimmed_before), Slack(max(more, 0) + erased * due.sum(), dimmed)
+    cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), *slack)
     shape, asked_for = [len(axis.labels) for axis in axes], len(asked.modes)
     cells, axes = cells.over(shape, range(asked_for, len(axes))), axes[:asked_for]
     for grouping in grouped:
@@ -149,10 +163,10 @@ def findings(
         names, columns = [*names, asked.hour], [*columns, range(HOURS_A_DAY)]
     for cell in map(tuple, np.argwhere(found.scores)):
         rows = (*cell[:-1], *divmod(cell[-1], HOURS_A_DAY)) if asked.hour else cell
-        named = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
+        own_labels = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
         observed, usual = _rounded(found.seen[cell]), _rounded(found.expected[cell])
         anomalies.append(
-            Anomaly({name: named[name] for name in asked.by}, observed, usual, float(found.scores[cell]))
+            Anomaly({name: own_labels[name] for name in asked.by}, observed, usual, float(found.scores[cell]))
         )
     called = {own.mode: own.name for own in grouped}
     anomalies = [
@@ -162,6 +176,18 @@ def findings(
         for own in anomalies
     ]
     return sorted(anomalies, key=lambda anomaly: -anomaly.score)
+
+
+def _uncut(now: Period, before: Period, first_hour: int) -> Array:
+    """By weekday and hour: 0 where an end of either input has cut it short."""
+    found = np.ones((1, *now.cells.shape[1:]))
+    for own, other in ((now, before), (before, now)):
+        if own.is_counted and own.timeline and other.timeline and other.has_true_hours:
+            usual = other.timeline.week() / np.maximum(other.weekdays, 1)[:, None]
+            for day, step in ((min(own.timeline.days), 1), (max(own.timeline.days), -1)):
+                hours = cut_short(own.timeline.days[day], usual[day % DAYS_A_WEEK], first_hour, step)
+                found[0, day % DAYS_A_WEEK, hours] = 0
+    return found
 
 
 def _incomplete(margin: Margin) -> float:
@@ -219,7 +245,9 @@ def _name_the_unknown(cells: Array, due: Array, is_compared: Array, result: Resu
 
 def _name_the_touched(cells: Array, is_touched: Array) -> None:
     if part := (cells * is_touched).sum() / (cells.sum() or 1):
-        note = f"{part:.1%} of the input lies in cells that an outage or a change of the clocks touched"
+        note = (
+            f"{part:.1%} of the input lies in cells that an outage, the clocks or an end of the input touched"
+        )
         if not (cells * ~is_touched).any():
             raise InputError(f"{note}; fit with --modes that have the outage's column or the week's hours")
         warn(f"{note}, and is not judged", CellsLeftOut, 4)

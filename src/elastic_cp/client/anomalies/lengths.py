@@ -6,7 +6,9 @@ import msgspec
 import numpy as np
 
 from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut
+from elastic_cp.client.changes.weeks import UNUSUAL
 from elastic_cp.client.notes import warn
+from elastic_cp.client.results.counts import OF_A_DAY, UNKNOWN_LENGTHS
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.summary import stand_for_months
 from elastic_cp.model.block import Array
@@ -26,8 +28,18 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
     if is_named := bool(not summary.dates and fitted.since and fitted.until):
         closed = margin.seen.skipped_days if margin.applied is not None else ()  # A dataset has its own.
         now, before = now if now.size else _named_days(options, closed), _named_days(fitted)
+    ratio = float(margin.sums.sum() / result.weights.sum())
     if not (now.size and before.size and (is_named or dates_tell_length(result))):
-        return 1.0
+        is_cut = margin.applied is not None or any(own.since or own.until for own in (options, fitted))
+        is_cut = is_cut and abs(ratio - 1) > OF_A_DAY
+        if is_cut or not 1 / UNUSUAL < ratio < UNUSUAL:
+            taken = "only their shares are compared" if is_cut else "they are taken to be"
+            warn(
+                f"{UNKNOWN_LENGTHS}, so {taken}; name both ends of each with --since and --until",
+                DaysLeftOut,
+                4,
+            )
+        return ratio if is_cut else 1.0
     least, most = now.sum(axis=0).clip(1) / before.sum(axis=0).clip(1)[::-1]
     if least < most:
         subject = "the input" if period.partial_days else "the earlier period"
@@ -36,7 +48,7 @@ def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) ->
     elif not (stand_for_months(summary.dates) or np.allclose(now, most * before)):
         note = "the periods have other shares of the weekdays, which no mode tells apart; compare whole weeks"
         warn(note, DaysLeftOut, 4)
-    return float(np.clip(margin.sums.sum() / result.weights.sum(), least, most))
+    return float(np.clip(ratio, least, most))
 
 
 def _named_days(options: InputOptions, closed: Iterable[int] = ()) -> Array:

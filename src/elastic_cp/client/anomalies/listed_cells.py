@@ -84,7 +84,7 @@ def judged(asked: Question, hours: Weeks, shape: list[int], *, is_counted: bool)
     is_empty = ~seen.any(axis=2 if asked.time else (1, 2), keepdims=True) & (len(shape) == 1)
     axes = () if asked.is_by_hour else (2,) if asked.time else (1, 2)
     seen, expected, gaps, lost = (each.sum(axes, keepdims=True) for each in (seen, expected, gaps, lost))
-    is_held = (asked.is_by_hour | (-gaps >= lost / 2)) & (lost > hours.lost)
+    is_held = (asked.is_by_hour | (-gaps >= lost / 2)) & (lost > hours.fall.amount)
     common, shut = ((shut * each).max(axes, keepdims=True) * is_held for each in (is_common, ~is_common))
     is_far = found + shut > 0
     if shape and not is_counted:
@@ -188,7 +188,9 @@ def _wholes(cells: Weeks) -> list[Whole]:
     is_far &= (
         np.abs(whole.pair.deviates()[:, 0]) >= LEAST_DAY_SCORE * labels.of_totals().dispersion[:, 0] ** 0.5
     )
-    is_far &= (before - after > cells.lost) | (after - before > cells.found)
+    is_far &= (before - after > cells.fall.in_total().of(after)) | (
+        after - before > cells.rise.in_total().of(before)
+    )
     return [
         Whole(day if len(after) > 1 else None, float(after[day]), float(before[day]), float(scores[day]))
         for day in np.flatnonzero(((scores >= LEAST_DAY_SCORE) | is_far) & is_shared).tolist()

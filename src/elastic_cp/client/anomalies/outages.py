@@ -11,17 +11,9 @@ from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.modes import has_the_dates, numbering_of, time_of
 from elastic_cp.client.results.observed import UNOBSERVED, folding_of, own_doubts_at
-from elastic_cp.client.results.odd_hours import ordinary_cells
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
-from elastic_cp.tensor.days.calendar import (
-    DAYS_A_WEEK,
-    HOURS_A_DAY,
-    HOURS_A_WEEK,
-    Time,
-    day_of,
-    hours_of,
-)
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, day_of, hours_of
 from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.cell_weights import Folding
@@ -38,17 +30,29 @@ def observed(
     result: ResultFolder, options: InputOptions, margin: Margin, axes: Sequence[Axis], like: Period
 ) -> Array:
     """In the shape of the cells of `like`, the result's model. Other modes' labels weigh as they do there."""
-    options, days = replace(options, unknown=margin.unknown or options.unknown), sorted(dict(margin.days))
-    schema = _schema(result, options, margin.columns) if options.unknown else None
-    texts, hours = {own.mode: own.texts for own in axes}, None
-    for axis, places in zip(axes, np.indices([len(own.texts) for own in axes], sparse=True), strict=True):
-        if time_of(result, axis.mode) == "hour" and (own := hours_of(axis.texts, "hour")) is not None:
-            hours = np.broadcast_to(own[places] % HOURS_A_DAY, [*map(len, texts.values())]).ravel()
-    shares = ordinary_cells(days, texts, hours, like.cells.shape, schema, options)
+    schema, options = listed(result, options, margin)
     if schema is None:
-        return shares
+        return np.ones((1, 1, 1))
     parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))
-    return np.asarray(shares * _observed(result, schema, options, days, parts, margin.clock, axes, like))
+    return _observed(result, schema, options, sorted(dict(margin.days)), parts, margin.clock, axes, like)
+
+
+def listed(
+    result: ResultFolder, options: InputOptions, margin: Margin | None
+) -> tuple[Schema | None, InputOptions]:
+    """With a dataset's own outages. There is no schema without a list."""
+    options = replace(options, unknown=(margin and margin.unknown) or options.unknown)
+    has_list = options.unknown and options.unknown.packed
+    return _schema(result, options, margin.columns if margin else ()) if has_list else None, options
+
+
+def hours_of_cells(result: ResultFolder, axes: Sequence[Axis]) -> Array | None:
+    """Of the axes' cells, if one of them is a mode of hours."""
+    sizes = [len(own.texts) for own in axes]
+    for axis, places in zip(axes, np.indices(sizes, sparse=True), strict=True):
+        if time_of(result, axis.mode) == "hour" and (own := hours_of(axis.texts, "hour")) is not None:
+            return np.broadcast_to(own[places] % HOURS_A_DAY, sizes).ravel()
+    return None
 
 
 def exact(shares: Array, period: Period) -> Array:

@@ -16,6 +16,7 @@ from elastic_cp.client.anomalies.like_readings import Rows, is_read_alike
 from elastic_cp.client.anomalies.other_modes import filters_against, to_be_summed
 from elastic_cp.client.anomalies.question import Question, question
 from elastic_cp.client.anomalies.units import require_kind_of_value
+from elastic_cp.client.api.busy_cards import beyond_one_card
 from elastic_cp.client.api.cluster import Cluster, connected
 from elastic_cp.client.api.forwarding import forwarded
 from elastic_cp.client.api.margins import later_reading, margin_of, sum_again
@@ -28,6 +29,7 @@ from elastic_cp.client.results.summary import Fingerprint
 from elastic_cp.client.snapshots import DELTA_VERSION
 from elastic_cp.client.tables import as_paths
 from elastic_cp.errors import ElasticError, InputError
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
 from elastic_cp.tensor.input.files import local_files
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import Filter, InputFile, InputOptions
@@ -134,7 +136,14 @@ def anomalies(
             0.0 if own else _erased_since(each, paths, cluster)
             for each, own in zip(alike, inputs, strict=True)
         )
-        return findings(asked, summed, margin, alike, inputs, options, left_out, erased, grouped.values())
+        found = findings(asked, summed, margin, alike, inputs, options, left_out, erased, grouped.values())
+
+        def sum_by(modes: Sequence[str], more: tuple[Filter, ...]) -> Margin:
+            clock = asked.clock and replace(asked.clock, by=tuple(modes), slots=DAYS_A_WEEK)
+            wanted = Question(list(modes), list(modes), None, clock if modes[1:] else None)
+            return sum_again(cluster, paths, replace(reading, where=reading.where + more), result, wanted)
+
+        return beyond_one_card(found, alike, grouped.values(), len(margin.days), sum_by)
 
 
 def _erased_since(result: ResultFolder, paths: list[str], cluster: Cluster | None) -> float:

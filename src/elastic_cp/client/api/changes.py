@@ -24,6 +24,7 @@ from elastic_cp.client.options import Location, Options, checked, settled
 from elastic_cp.client.results.counts import Counted, counted, observed_by
 from elastic_cp.client.results.hidden import WITHHELD, hidden_modes, why_hidden
 from elastic_cp.client.results.modes import numbering_of, time_of
+from elastic_cp.client.results.odd_hours import ODD_HOURS
 from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.shown_changes import Shown, shown_by
 from elastic_cp.client.results.table_files import check_table_file, write_table_file
@@ -85,6 +86,8 @@ def changes(
         options["time_limit"] = options.get("time_limit") if by == COMPONENT else _ONLY_LOADED_S
         cluster = cluster or cluster_of_dataset(data)
         omit = [own for own in result.summary.rider_modes if own != mode]
+        if (since or until) and not result.summary.without_dates_of(omit).dates:
+            omit = []  # A result that lacks a mode is made for sharing, and would lack these dates too.
         if cluster and nodes is None and by != COMPONENT:
             with connected(cluster) as own:
                 own.wait_for_ledger(stall_timeout)
@@ -149,8 +152,8 @@ def _by_time(result: Result, found: Counted, by: str) -> Comparison:
     if not (sides.since and (has_hours or time == "weekday")):
         raise CannotTell(f"the result has no sums by {by} that weeks have in common; name another mode")
     sums, observed = sides.summed(HOUR if has_hours else None)
-    if has_hours and sides.clock_changes:
-        warn("the hour that the clocks skipped or repeated is left out of both sides", stacklevel=4)
+    if has_hours and sides.odd_hours:
+        warn(f"hours that {ODD_HOURS} are left out of both sides", stacklevel=4)
     places = sides.sums.labels[HOUR].values if has_hours else np.zeros(1, int)
     if time != "hour":
         days = np.arange(DAYS_A_WEEK)[:, None]

@@ -49,17 +49,17 @@ async def fetched_sums(
         magnitude = max(layout.problem.totals.absolute + layout.cancelled, *map(abs, expected.values()))
         by_table, has_values = await asyncio.to_thread(checksums.of_sums, own), bool(layout.schema.value)
         checksums.require_agreement("the result's sums", by_table, expected, magnitude, has_values=has_values)
-    earlier = None
-    if (
-        warm
-        and origin
-        and warm.piece_files.start > 1
-        and not kept_sums.has_own_past(kept_sums.whole_dates(summary), origin.dates)
+    own = await asyncio.to_thread(kept_sums.as_exported, own, summary)
+    if not (warm and origin and warm.piece_files.start > 1) or kept_sums.has_own_past(
+        kept_sums.whole_dates(summary), origin.dates
     ):
-        earlier = stored_format.unpack(await packed(warm.rows, 1), Sums)
-        earlier = earlier.lacking(partial(_are_left_out, record.spec.options))
-    own = await asyncio.to_thread(kept_sums.as_exported, own, summary, earlier)
-    return {OWN: own, EARLIER: kept_sums.respelled(earlier, own)} if earlier else {OWN: own}
+        return {OWN: own}
+    earlier = stored_format.unpack(await packed(warm.rows, 1), Sums)
+    earlier = kept_sums.respelled(earlier.lacking(partial(_are_left_out, record.spec.options)), own)
+    own, earlier = await asyncio.to_thread(
+        kept_sums.facing, [(own, summary.ends), (earlier, origin.dates)], [summary]
+    )
+    return {OWN: own, EARLIER: earlier}
 
 
 def _with_part(whole: Sums, packed: Array, blocks: int) -> Sums:

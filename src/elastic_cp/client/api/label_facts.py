@@ -46,7 +46,9 @@ async def with_label_facts(
         names[mode]: label_tables.table_of(whole.labels[mode].to_arrow(), users.unpacked(own))
         for mode, own in counted.items()
     }
-    common = {name: {text: 1 for text in own if not has_long_number(text)} for name, own in common.items()}
+    common = {
+        name: {text: own[text] for text in own if not has_long_number(text)} for name, own in common.items()
+    }
     judged = {
         names[mode]: set(label_tables.table_of(whole.labels[mode].to_arrow(), whole.margins[mode] != 0))
         for mode in counted

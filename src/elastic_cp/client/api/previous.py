@@ -37,8 +37,10 @@ def with_earlier_labels(
         are_common = users.unpacked(origin.by_row.common_and_dark[mode])
         shown[mode] = {**shown[mode], **dict.fromkeys(compress(sorted(dark[mode]), are_common), 1)}
     own = label_tables.unpacked(summary.common_labels)
-    for mode in shown.keys() & judged.keys():
-        shown[mode] = dict.fromkeys(shown[mode].keys() - judged[mode].difference(own[mode]), 1)
+    for mode, labels in shown.items():
+        its = own.get(mode, {})
+        kept = labels.keys() - judged.get(mode, set()).difference(its)
+        shown[mode] = {label: its.get(label, users.UNMEASURED) for label in kept}
     rare = {mode: _rare(rows[mode], common[mode], shown[mode]) for mode in common.keys() & rows.keys()}
     origin = replace(origin, rare_labels=label_tables.packed(rare), by_row=None)
     return replace(summary, common_labels=label_tables.packed(shown), warm_start=origin)

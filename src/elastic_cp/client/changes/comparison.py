@@ -1,14 +1,14 @@
 """The comparison of a period's observed counts with those of the weeks before. See docs/comparing.md."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import date
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from elastic_cp.client.changes.period import CannotTell, Counts
-from elastic_cp.client.changes.variation import TINY, Variation, least_score
+from elastic_cp.client.changes.variation import PRIOR_FREEDOM, TINY, Variation, least_score
 from elastic_cp.client.changes.verdict import (
     ENOUGH_WEEKS,
     Verdict,
@@ -17,7 +17,7 @@ from elastic_cp.client.changes.verdict import (
     tail_of,
     with_true_worth,
 )
-from elastic_cp.client.changes.weeks import Layout, Weeks, by_week
+from elastic_cp.client.changes.weeks import Layout, by_week
 from elastic_cp.model.block import Array
 
 FALSE_ALARMS = 0.01
@@ -92,20 +92,22 @@ def compare(
     are_days = bool(after_dates) and bool((weeks.sums.any(axis=0).sum(axis=-1) <= 1).all())
     found = judge(weeks, least=least, of_weeks=not are_days, overlap=overlap, tail=tail) if labels else None
     if not (found and found.pair.weeks.any()):
-        raise CannotTell("outages leave no day that both periods observed; compare with another week")
+        advice = "compare with another week" if counts.period.dates else "fit with a mode of time"
+        raise CannotTell(f"outages leave no day that both periods observed; {advice}")
     whole = judge_totals(weeks, found, of_weeks=True, tail=tail)
     is_moved = bool(whole.listed(FALSE_ALARMS / 4).item())
-    figures = (each.item() for each in _figures(whole, whole.variation, weeks, *weeks.one_card.total))
+    # Few weeks cannot show how much weeks differ. This one's own move tells that, up to the usual spread.
+    shown = np.minimum(whole.pair.deviates() ** 2, whole.variation.dispersion + whole.assumed)
+    whole = replace(whole, variation=whole.variation.at_least(shown, np.array(PRIOR_FREEDOM[1])))
+    figures = (each.item() for each in _figures(whole, whole.variation))
     total = Change(*figures, is_moved)  # type: ignore[call-arg]
     is_shared = is_moved and found.are_shared(whole.after[0], whole.before[0]).item()
     listed = found.listed(FALSE_ALARMS / tables)
     if is_moved and not is_shared:  # The others may be too small to show that a giant has moved alone.
         is_giant = found.before > found.before.sum() * 0.9
         listed = listed | is_giant & ((found.after - found.before) * total.change > 0)
-    before, after, change, low, high = (
-        each[:, 0] for each in _figures(found, _with_shifts(found, whole), weeks, *weeks.one_card[:2])
-    )
-    moves = found.least_moves(FALSE_ALARMS / tables) + weeks.lost + weeks.one_card.fall
+    before, after, change, low, high = (each[:, 0] for each in _figures(found, _with_shifts(found, whole)))
+    moves = found.least_moves(FALSE_ALARMS / tables)
     least, sure = np.divide(moves[..., 0], before, out=np.full(moves.shape[:2], np.inf), where=before > 0)
     return Comparison(
         labels,
@@ -151,9 +153,7 @@ def _with_shifts(found: Verdict, whole: Verdict) -> Variation:
     )
 
 
-def _figures(
-    found: Verdict, variation: Variation, weeks: Weeks, rise: Array | float, fall: Array | float
-) -> tuple[Array, ...]:
+def _figures(found: Verdict, variation: Variation) -> tuple[Array, ...]:
     """Before, after, the change and its interval, which is Wilson's for the later count's part of both."""
     after, before, times, _ = found.pair
     reach = variation.t(least_score(0.05)) ** 2 * variation.dispersion * found.tail
@@ -165,7 +165,7 @@ def _figures(
         return np.asarray(np.where((before == 0) & (side > 0), np.inf, times * part / (1 - part) - 1))
 
     with np.errstate(divide="ignore", invalid="ignore"):
-        low = end(np.maximum(after - (weeks.found + rise) / found.worth, 0), -1)
-        high, change = end(after + (weeks.lost + fall) / found.worth, 1), after / before - 1
+        low = end(np.maximum(after - found.rise, 0), -1)
+        high, change = end(after + found.fall, 1), after / before - 1
     has_counts = after + before > 0
     return found.before, found.after, change, *(np.where(has_counts, each, np.nan) for each in (low, high))

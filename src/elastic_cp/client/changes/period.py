@@ -28,8 +28,13 @@ class Period(msgspec.Struct, frozen=True):
     """The dates whose incomplete rows an earlier release dropped without counting them."""
     erased: float = 0.0
     """The amount a week by which erasures may have lowered the later side against this one."""
+    dimmed: Mapping[date | None, float] = {}
+    """By date, the part of any label's count that outages may have taken, where no mode places them."""
     clock_changes: Sequence[tuple[date, int]] = ()
     """The hours that were skipped or repeated."""
+    first_hour: int = 0
+    worth: float = 1.0
+    """Of a service day, and of an event."""
     is_whole: bool = False
     """As the earlier period, it is taken with all its dates, also those that the later one has."""
 

@@ -30,7 +30,7 @@ from elastic_cp.client.changes.variation import (
     moderated,
     pooled,
 )
-from elastic_cp.client.changes.weeks import OneCard, Weeks
+from elastic_cp.client.changes.weeks import Weeks
 from elastic_cp.model.block import Array
 
 CLOSED = 1 / 8
@@ -108,7 +108,9 @@ class Verdict:
     blur: Array
     assumed: Array | float
     tail: float
-    """What the scores allow for beside the `variation`. See `Shift.blur`, `_assumed` and `tail_of`."""
+    rise: Array
+    fall: Array
+    """What the scores allow for beside the `variation`. See `Shift.blur`, `_assumed`, `tail_of`, `Slack`."""
 
     @property
     def after(self) -> Array:
@@ -144,7 +146,14 @@ class Verdict:
         measured = noise * self.variation.t(score) * np.sqrt(dispersion)
         of_a_card = np.minimum(measured * self.tail, MOST_OF_A_CARD * self.pair.weeks)
         bar = np.max([measured, of_a_card, noise * score * np.sqrt(dispersion + self.assumed)], axis=0)
-        return np.asarray(np.stack([bar, bar + _SURE * noise * np.sqrt(dispersion)]) * self.worth)
+        # The shift may run the other way, and a count that has risen varies more.
+        sure = (
+            bar
+            + _SURE * noise * np.sqrt(dispersion + self.assumed)
+            + np.abs(self.others - 1) * self.pair.before
+        )
+        sure *= np.sqrt(1 + sure / (self.pair.before + 1))
+        return np.asarray((np.stack([bar, sure]) + self.fall) * self.worth)
 
     def _least_score(self, chance: float) -> float:
         return least_score(chance / max(1, int(np.count_nonzero(self.pair.after + self.pair.before))))
@@ -191,11 +200,11 @@ def judge(
         freedom = np.array(PRIOR_FREEDOM[1])
     variation = variation.at_least(dispersion, freedom)
     assumed = _assumed(pair, shift, sizes, len(sums) - 1) if of_weeks and not has_weeks else 0.0
+    rise, fall = weeks.rise.of(pair.before * worth) / worth, weeks.fall.of(pair.after * worth) / worth
 
     def score(level: Array | float, blur: Array | float) -> Array:
         gap = pair.after - pair.before * level
-        slack = np.where(gap < 0, weeks.lost + weeks.one_card.fall, weeks.found + weeks.one_card.rise)
-        slack = np.minimum(np.abs(gap), slack / worth)
+        slack = np.minimum(np.abs(gap), np.where(gap < 0, fall, rise))
         found = pair._replace(after=pair.after - np.sign(gap) * slack).deviates(level, 0.5)
         may_be_a_card = shift.is_open & (pair.before > 0) & (np.abs(gap) < MOST_OF_A_CARD * pair.weeks)
         scores = variation.score(found / np.sqrt(variation.dispersion * blur) / tail**may_be_a_card)
@@ -205,7 +214,9 @@ def judge(
     blur = shift.blur(pair, variation.dispersion)
     relative, plain = score(shift.others, blur), score(1.0, 1.0)
     both = relative * (plain * np.sign(relative) >= _FAR)
-    return Verdict(pair, worth, shift.level, shift.others, variation, both, relative, blur, assumed, tail)
+    return Verdict(
+        pair, worth, shift.level, shift.others, variation, both, relative, blur, assumed, tail, rise, fall
+    )
 
 
 def judge_totals(weeks: Weeks, labels: Verdict, *, of_weeks: bool = False, tail: float = 1.0) -> Verdict:
@@ -213,11 +224,8 @@ def judge_totals(weeks: Weeks, labels: Verdict, *, of_weeks: bool = False, tail:
     together = weeks.summed(1).shaped(lambda cells: cells.swapaxes(1, 2))
     sizes = labels.pair.sizes() * labels.worth + TINY
     worth = np.average(labels.worth * np.ones(sizes.shape), axis=0, weights=sizes)[:, None]
-    sums = together.sums / worth[..., None]
-    lost, found, rise, fall = (
-        each / worth.min() for each in (weeks.lost, weeks.found, *weeks.one_card.total)
-    )
-    whole = Weeks(sums, together.exposure, None, lost, found, OneCard(rise, fall))
+    slack = (own.in_total(worth.min()) for own in (weeks.rise, weeks.fall))
+    whole = Weeks(together.sums / worth[..., None], together.exposure, None, *slack)
     found = judge(whole, has_shift=False, least=labels.of_totals(), of_weeks=of_weeks, tail=tail)
     return replace(found, worth=worth)
 

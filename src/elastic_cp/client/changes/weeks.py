@@ -1,7 +1,7 @@
 """Counts laid out week by week, so that each day faces the same weekday of the weeks before."""
 
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
 from datetime import date, timedelta
 from typing import Any, NamedTuple
 
@@ -18,12 +18,23 @@ MOST_WEEKS = 12
 """Before the period, unless that is longer. Earlier ones are of another season."""
 
 
-class OneCard(NamedTuple):
-    """The most that one card can have moved each count, as (labels, 1), and their total."""
+class Slack(NamedTuple):
+    """How far each count may have risen, or fallen, without a change in ridership."""
 
-    rise: Array | float = 0.0
-    fall: Array | float = 0.0
-    total: tuple[float, float] = (0.0, 0.0)
+    amount: float = 0.0
+    """Through rows that a side lacks, and that may be any label's."""
+    share: float = 0.0
+    """Through outages that may have taken this part of every label."""
+    card: Array | float = 0.0
+    of_all: float = 0.0
+    """Through one very busy card: as (labels, 1), and in their total."""
+
+    def of(self, counts: Array) -> Array:
+        """`counts` are those of the side that may lack them."""
+        return np.asarray(self.amount + self.card + counts * self.share / (1 - self.share))
+
+    def in_total(self, worth: float = 1.0) -> "Slack":
+        return Slack(self.amount / worth, self.share, self.of_all / worth, self.of_all / worth)
 
 
 @dataclass(frozen=True)
@@ -38,10 +49,8 @@ class Weeks:
     """How many times each slot was observed. It is broadcast to the sums."""
     worth: Array | None = None
     """Of amounts, as (labels, 1): what one event is worth."""
-    lost: float = 0.0
-    found: float = 0.0
-    """The amounts that any label may have lost and gained without a change in ridership."""
-    one_card: OneCard = field(default_factory=OneCard)
+    rise: Slack = Slack()  # noqa: RUF009
+    fall: Slack = Slack()  # noqa: RUF009
 
     def sides(self) -> tuple[Array, Array, Array, Array]:
         """The later sums and their exposure, and the same of all earlier periods together."""
@@ -127,9 +136,10 @@ def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until
     rows = {source: np.array([places[label] for label in sources[source].labels], int) for source in used}
     shape = (1 + max(own.week for own in columns), len(labels), DAYS_A_WEEK if is_dated else 1)
     sums, exposure, squares = np.zeros(shape), np.zeros(shape), np.zeros(len(labels))
-    incomplete, erased, days = np.zeros((3, shape[0], shape[2]))
+    incomplete, erased, dimmed, days = np.zeros((4, shape[0], shape[2]))
+    are_seen = {own[:2]: np.ones(len(labels), bool) for own in columns}
     for source, column, week, slot in columns:
-        own, seen = sources[source], np.ones(len(labels), bool)
+        own, seen = sources[source], are_seen[source, column]
         if own.observed is not None:
             observed = np.broadcast_to(own.observed, own.sums.shape)[:, column]
             seen[:] = observed.any()
@@ -143,27 +153,32 @@ def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until
         )
         days[week, slot] += 1
         erased[week, slot] += own.period.erased / shape[2]
-        incomplete[week, slot] += own.period.incomplete.get(own.period.dates[column], 0) if is_dated else 0
+        day = own.period.dates[column] if is_dated else None
+        incomplete[week, slot] += own.period.incomplete.get(day, 0) if day else 0
+        dimmed[week, slot] += own.period.dimmed.get(day, 0)
     scales = days[0] / days[1:].sum(axis=0).clip(1)
     more = float(incomplete[0] @ days[1:].any(axis=0) - incomplete[1:].sum(axis=0) @ scales)
     undated = [sources[source].period.undated for source in used]
     elsewhere = sum(undated[1:]) / (len(undated) - 1) if len(used) > 1 else 0.0
     shared = undated[0] * (undated[0] == elsewhere)  # Both were read from one input, so they may be either's.
     is_amount = any(sources[source].squares is not None for source in used)
+    worths = worth_of(sums.sum(axis=(0, 2)), squares)[:, None] if is_amount else None
+    lost = max(more + max(undated[0] - elsewhere, shared), 0) + float(erased[1:].sum(axis=0) @ scales)
+    found = (undated[0] / (shape[0] - 1) if len(used) == 1 else max(elsewhere - undated[0], shared)) - more
+    now, before = ((dimmed[own].sum(0) / days[own].sum(0).clip(1)).max() for own in ([0], slice(1, None)))
+    # A card's count is known only for a whole period, so all of it may lie on either side of that.
+    most, past = np.zeros((len(sources), len(labels) + 1, 1)), [own.source for own in columns if own.week]
+    for source, at in rows.items():
+        most[source, at, 0], most[source, -1] = sources[source].busiest, sources[source].busiest_card
+    gone = most[sorted(set(past))].sum(axis=0) * (len(columns) / len(past) - 1)
+    rise = Slack(max(found, 0), before, most[0, :-1], most[0, -1].item())
     weeks = Weeks(
-        sums[:, :, None],
-        exposure[:, :, None],
-        worth_of(sums.sum(axis=(0, 2)), squares)[:, None] if is_amount else None,
-        max(more + max(undated[0] - elsewhere, shared), 0) + float(erased[1:].sum(axis=0) @ scales),
-        max(
-            -more + (undated[0] / (shape[0] - 1) if len(used) == 1 else max(elsewhere - undated[0], shared)),
-            0,
-        ),
-        _one_card(sources, columns, rows, len(labels)),
+        sums[:, :, None], exposure[:, :, None], worths, rise, Slack(lost, now, gone[:-1], gone[-1].item())
     )
     dates: tuple[set[date], set[date]] = set(), set()
+    is_compared = (exposure > 0) & (exposure[0] > 0) & exposure[1:].any(axis=0)
     for source, column, week, slot in columns if is_dated else ():
-        if days[0, slot] and days[1:, slot].any():
+        if (is_compared[week, :, slot] & are_seen[source, column]).any():
             dates[week > 0].add(day := sources[source].period.dates[column])
             if day in sources[source].period.uncounted:
                 raise CannotTell(
@@ -171,18 +186,6 @@ def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until
                     "add that day's files to a new dataset, or compare later weeks"
                 )
     return Layout(labels, weeks, tuple(sorted(dates[0])), tuple(sorted(dates[1])))
-
-
-def _one_card(
-    sources: Sequence[Counts], columns: Sequence[_Column], rows: Mapping[int, Array], size: int
-) -> OneCard:
-    """A card's count is known only for a whole period, so all of it may lie on either side of that."""
-    most = {source: np.zeros((size + 1, 1)) for source in rows}
-    for source, own in most.items():
-        own[rows[source], 0], own[-1] = sources[source].busiest, sources[source].busiest_card
-    earlier = [own.source for own in columns if own.week]
-    fall = np.sum([most[source] for source in set(earlier)], axis=0) * (len(columns) / len(earlier) - 1)
-    return OneCard(most[0][:-1], fall[:-1], (most[0][-1].item(), fall[-1].item()))
 
 
 def worth_of(sums: Array, squares: Array) -> Array:

@@ -84,7 +84,7 @@ class Changes:
     """The labels and days that only one side observed."""
     withheld: list[str] = field(default_factory=list)
     has_outages: bool = False
-    has_clock_change: bool = False
+    has_odd_hours: bool = False
     unusual: list[str] = field(default_factory=list)
     """The earlier days that are left out."""
     may_be_cut: bool = False
@@ -130,7 +130,7 @@ def changes(result: ResultFolder, shown: Summary, hidden: Collection[str]) -> Ch
     if timed and (page.after or set(timed).isdisjoint(hidden)):
         _add(page, "days", found.compared(WEEKDAY), DAY_NAMES)
         if HOUR in found.sides.sums.labels:
-            page.has_clock_change = bool(found.sides.clock_changes)
+            page.has_odd_hours = bool(found.sides.odd_hours)
             try:
                 by_hour = found.compared(HOUR_OF_DAY)
                 _add(page, _HOURS, by_hour, [f"The hour from {hour:02d}:00" for hour in by_hour.labels])

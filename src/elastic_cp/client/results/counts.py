@@ -20,12 +20,14 @@ from elastic_cp.client.changes.comparison import Comparison, compare, tail_of_ca
 from elastic_cp.client.changes.period import CannotTell, Period
 from elastic_cp.client.changes.verdict import MOST_OF_A_CARD
 from elastic_cp.client.changes.weeks import week_numbers
+from elastic_cp.client.results import renamed
 from elastic_cp.client.results.division import Divided, Patterns, divided
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.kept_sums import whole_days
+from elastic_cp.client.results.kept_sums import facing, whole_days
 from elastic_cp.client.results.layout import EARLIER
 from elastic_cp.client.results.odd_hours import clock_changes
 from elastic_cp.client.results.patterns import earlier_patterns, own_patterns
+from elastic_cp.client.results.privacy import how_to_show
 from elastic_cp.client.results.readings import MOSTLY_SLIGHT
 from elastic_cp.client.results.sides import OF_PERIODS, Observed, Sides
 from elastic_cp.client.results.summary import (
@@ -39,13 +41,18 @@ from elastic_cp.client.results.summary import (
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, date_of, day_of
 from elastic_cp.tensor.days.incomplete import Incomplete
+from elastic_cp.tensor.input.columns.timestamps import HOUR_S
 from elastic_cp.tensor.labelling.subjects import is_among
+from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums
 
 COMPONENT, WEEKDAY, HOUR_OF_DAY = "%component", "%weekday", HOUR
 """What can be compared besides a mode's labels. The % may be left out unless a mode has that name."""
 SLIGHT = 0.05
 """By so much may the totals differ where an option that usually takes a few rows has changed."""
+OF_A_DAY = 0.1
+"""Of a week's total."""
+UNKNOWN_LENGTHS = "the totals differ, and nothing tells whether the periods are equally long"
 NOTABLE_TAIL = 1.5
 
 
@@ -58,6 +65,8 @@ class Counted:
     """Of an event, where the values are amounts."""
     lacks_cards: bool
     """Whether the input has them and the modes do not, so that nobody has counted the busiest."""
+    fitted: tuple[Sequence[date], Sequence[float]] = ((), ())
+    """The ends and the weights of the first patterns' fit, which has divided those rows by their riders."""
 
     @property
     def modes(self) -> list[str]:
@@ -168,12 +177,16 @@ class Counted:
             raise CannotTell("components are compared only under the poisson loss without a ridge")
         self.compared(None)  # Refuses sides that share no day.
         how = self.worth or 1.0, self.tables, MOST_OF_A_CARD * self.needs_cards
-        found = divided(self.sides, self.patterns, *how)
-        if len(self.patterns) == 1 or not (found.is_changed.any() or found.unexplained):
-            return found
-        # The later fit has drawn its components anew, so only the earlier patterns tell their sizes.
-        earlier = divided(self.sides, self.patterns[:1], *how)
-        return earlier._replace(is_changed=found.is_changed)
+        sides, patterns = renamed.joined(self.sides, self.patterns)
+        found = divided(sides, patterns, *how)
+        if len(self.patterns) > 1 and (found.is_changed.any() or found.unexplained):
+            # The later fit has drawn its components anew, so only the earlier patterns tell their sizes.
+            found = divided(sides, patterns[:1], *how)._replace(is_changed=found.is_changed)
+        ends, weights = self.fitted
+        is_fitted = (
+            [ends[0] <= day <= ends[-1] for day in sides.dates] if ends and sides.dates else sides.weeks > 0
+        )
+        return found.scaled(np.array(is_fitted), np.array(weights))
 
 
 def counted(result: ResultFolder, since: date | None = None, until: date | None = None) -> Counted:
@@ -197,7 +210,13 @@ def counted(result: ResultFolder, since: date | None = None, until: date | None 
     if since and until and not earlier:
         own = _with_erased_days(own, summary, since, until)
     sides = sides_of(own, earlier, since, until)
-    found = Counted(sides, _blended(result, sides), _worth(summary), bool(summary.unfitted_cards))
+    patterns = _blended(result, sides)
+    fitted = (
+        (origin.dates, origin.weights)
+        if origin and patterns[1:]
+        else (summary.ends, summary.weights * bool(sides.dates))
+    )
+    found = Counted(sides, patterns, _worth(summary), bool(summary.unfitted_cards), fitted)
     if origin and len(sides.periods) > 1:
         require_read_alike(found, origin.read_differently, origin.unchecked)
     return found
@@ -223,6 +242,11 @@ def counted_against(
     own = observed_by(result)
     own = own._replace(period=replace(own.period, is_whole=True))
     if its:
+        both = facing([(later.sums, its.ends), (own.sums, result.summary.ends)], [its, result.summary])
+        later, own = (
+            Observed(sums, replace(each.period, dimmed=_dimmed(sums)))
+            for sums, each in zip(both, (later, own), strict=True)
+        )
         own = _with_erased(own, result.summary.dataset, its)
         if not own.period.dates:
             _require_like_lengths(its, result.summary)
@@ -257,6 +281,9 @@ def observed_by(result: ResultFolder) -> Observed:
         raise CannotTell(
             "an earlier release made this result, and kept no sums of the observed rows; fit it again"
             if summary.format < FORMAT_WITH_SUMS
+            else "this copy has no sums of the observed rows, as when its mode of dates is private; use the "
+            f"whole result, or fit with {how_to_show(map(summary.names.asked_as, summary.date_sources))}"
+            if set(summary.date_sources) & set(summary.omitted_modes)
             else "this copy has no sums of the observed rows; use the whole result"
         )
     are_counts = summary.loss_name == "poisson" or summary.value_is == "count"
@@ -285,11 +312,28 @@ def _period(sums: Sums, rows: Incomplete | None, summary: Summary) -> Period:
             "incomplete rows of these days were lost, or an earlier release dropped them uncounted"
         )
     if not dates:
-        return Period(undated=(rows.undated + sum(rows.by_day.values())) * mean_value)
+        return Period(undated=(rows.undated + sum(rows.by_day.values())) * mean_value, dimmed=_dimmed(sums))
     by_date = {date_of(day): count * mean_value for day, count in rows.by_day.items()}
     uncounted = tuple(map(date_of, rows.uncounted_days))
-    odd = clock_changes(dates if summary.dates else (), summary.reading())
-    return Period(dates, by_date, rows.undated * mean_value, uncounted, clock_changes=odd)
+    options = summary.reading()
+    odd, first_hour = clock_changes(dates if summary.dates else (), options), options.day_starts_s // HOUR_S
+    return Period(
+        dates,
+        by_date,
+        rows.undated * mean_value,
+        uncounted,
+        0.0,
+        _dimmed(sums),
+        odd,
+        first_hour,
+        _worth(summary) or 1.0,
+    )
+
+
+def _dimmed(sums: Sums) -> dict[date | None, float]:
+    if DAY in sums.labels:
+        return {date_of(day): own for day, own in sums.dimmed.items()}
+    return {None: max(sums.dimmed.values(), default=0.0)}
 
 
 def _handed_on(result: ResultFolder, origin: Origin) -> Observed | None:
@@ -352,6 +396,10 @@ def _require_like_lengths(summary: Summary, earlier: Summary | Origin) -> None:
         is_unlike = bool(now and before) and now[1] - now[0] != before[1] - before[0]
     if is_unlike:
         raise CannotTell(f"the periods have other days, {advice}")
+    named, ratio = msgspec.convert(summary.options, InputOptions), sum(summary.weights) / sum(earlier.weights)
+    is_cut = named.since or named.until or before or summary.dataset
+    if summary.has_counts and is_cut and not (now and before) and abs(ratio - 1) > OF_A_DAY:
+        raise CannotTell(f"{UNKNOWN_LENGTHS}; name both ends of each with --since and --until")
     if now and before and now != before and now[0] < before[1] and before[0] < now[1]:
         raise CannotTell(f"the periods overlap, and share days {advice}")
 
@@ -363,7 +411,10 @@ def _own_patterns(result: ResultFolder, sides: Sides) -> list[Patterns]:
 
 
 def _blended(result: ResultFolder, sides: Sides) -> list[Patterns]:
-    """A fit follows the noise of its own rows. With both fits' patterns, it favours neither side."""
+    """A fit follows the noise of its own rows. With both fits' patterns, it favours neither side.
+
+    Both get the earlier weights, since the division starts from the earlier side's.
+    """
     own = _own_patterns(result, sides)
     if not own or len(sides.periods) == 1:
         return own
@@ -372,7 +423,7 @@ def _blended(result: ResultFolder, sides: Sides) -> list[Patterns]:
     later, before = (len(each.dates) or 1 for each in sides.periods)
     return [
         earlier._replace(weights=earlier.weights * before),
-        own[0]._replace(weights=own[0].weights * later),
+        own[0]._replace(weights=earlier.weights * later),
     ]
 
 

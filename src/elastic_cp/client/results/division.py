@@ -58,6 +58,15 @@ class Divided(NamedTuple):
     """The later side's counts in new patterns."""
     is_changed: Array
 
+    def scaled(self, columns: Array, weights: Array) -> "Divided":
+        """So that these columns have the `weights` that their riders give, if both count the same rows."""
+        own = self.sums[:, columns].sum(axis=1)
+        if not (len(weights) and own.all() and np.isclose(own.sum(), weights.sum(), rtol=LEAST_NEW)):
+            return self
+        scales = (weights / own)[:, None]
+        scales = scales * self.sums.sum(axis=0) / (scales * self.sums).sum(axis=0).clip(1e-30)
+        return self._replace(sums=self.sums * scales, variances=self.variances * scales**2)
+
 
 @dataclass(frozen=True)
 class _Cells:

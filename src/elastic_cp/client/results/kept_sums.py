@@ -7,8 +7,8 @@ Rules:
 """
 
 import math
-from collections.abc import Collection, Mapping
-from datetime import date
+from collections.abc import Collection, Mapping, Sequence
+from datetime import date, timedelta
 
 import msgspec
 import numpy as np
@@ -20,7 +20,15 @@ from elastic_cp.client.results.modes import are_personal, has_other_dates, time_
 from elastic_cp.client.results.odd_hours import night_to_come
 from elastic_cp.client.results.summary import Origin, Summary, stand_for_months
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, are_months, day_of, days_of, weekdays_of
+from elastic_cp.tensor.days.calendar import (
+    DAYS_A_WEEK,
+    HOURS_A_DAY,
+    are_months,
+    date_of,
+    day_of,
+    days_of,
+    weekdays_of,
+)
 from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.factor_files import matched
 from elastic_cp.tensor.labelling.labels import Labels
@@ -32,13 +40,15 @@ from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, WHOLE_INPUT, Sums, Ta
 
 HISTORY_DAYS = 7 * DAYS_A_WEEK
 """With a week of its own, a result then has as many weeks as the documented window."""
+LASTING = timedelta(weeks=12)
+"""Before a period. A later comparison may lack its list of outages, so these weeks count as compared."""
 LEAST_CUT = 0.02
 """Of a day's counts."""
 FEW_ROWS = 0.001
 """Of a period's. If more were erased or undated, the weeks before it are handed on no further."""
 
 
-def as_exported(sums: Sums, summary: Summary, earlier: Sums | None = None) -> Sums:
+def as_exported(sums: Sums, summary: Summary) -> Sums:
     """From the nodes' sums. `summary` still has its list of outages."""
     sums = sums.without(summary.rider_modes)
     if HOUR in sums.labels and not sums.labels[HOUR].values.any():  # The input has only dates.
@@ -48,10 +58,33 @@ def as_exported(sums: Sums, summary: Summary, earlier: Sums | None = None) -> Su
     )
     if DAY in sums.labels:
         sums = sums.among({DAY: joined(DAY, [sums.labels[DAY], _days(summary.dates)])})
+    if not summary.unknown_in:
+        return sums
+    return _marked(sums, summary, summary.ends, [own - LASTING for own in summary.ends[:1]])
+
+
+def facing(sides: Sequence[tuple[Sums, Sequence[date]]], lists: Sequence[Summary]) -> list[Sums]:
+    """Two periods' sums, each given with its ends, marked for the outages that only both together show.
+
+    One may have lasted through all of its own weeks, or left its period without a route's name.
+    """
+    dated = [
+        list(map(date_of, own.labels[DAY].values.tolist())) if DAY in own.labels else ends
+        for own, ends in sides
+    ]
+    found = [own for own, _ in sides]
+    for summary in lists:
+        found = [_marked(found[at], summary, dated[at], dated[1 - at], sides[1 - at][0]) for at in (0, 1)]
+    return found
+
+
+def _marked(
+    sums: Sums, summary: Summary, ends: Sequence[date], span: Sequence[date], other: Sums | None = None
+) -> Sums:
     options = msgspec.convert(summary.options, InputOptions)
-    if summary.unknown_in and options.unknown and options.unknown.packed:
-        sums = with_outages(sums, summary.unknown_in, options, summary.ends, earlier)
-    return sums
+    if not (summary.unknown_in and options.unknown and options.unknown.packed):
+        return sums
+    return with_outages(sums, summary.unknown_in, options, ends, span, other)
 
 
 def respelled(earlier: Sums, own: Sums) -> Sums:
@@ -87,11 +120,15 @@ def shared(found: Mapping[str, Sums], whole: Summary, summary: Summary) -> dict[
             continue
         if DAY in sums.labels and has_lost_dates:
             if stand_for_months(whole.dates) or whole.has_personal_times:
-                kept[whose] = sums.without([*TIME, *summary.omitted_modes])
+                dimmed = {0: max(sums.dimmed.values(), default=0.0)}
+                kept[whose] = replace(sums.without([*TIME, *summary.omitted_modes]), dimmed=dimmed)
                 continue
             sums = _whole_days(sums, whole) if whose == OWN else sums
-            days = sums.labels[DAY].values - first // DAYS_A_WEEK * DAYS_A_WEEK
-            sums = replace(sums, labels=sums.labels | {DAY: Labels(days)})
+            shift = int(first) // DAYS_A_WEEK * DAYS_A_WEEK
+            dimmed = {day - shift: own for day, own in sums.dimmed.items()}
+            sums = replace(
+                sums, labels=sums.labels | {DAY: Labels(sums.labels[DAY].values - shift)}, dimmed=dimmed
+            )
         kept[whose] = sums.without(summary.omitted_modes)
     return kept
 
@@ -267,8 +304,9 @@ def has_own_past(dates: Collection[date], earlier: Collection[date]) -> bool:
 
 
 def _on_days(sums: Sums, is_kept: Array) -> Sums:
-    return sums.only(table.axes for table in sums.tables if DAY in table.axes).taken(
-        DAY, np.flatnonzero(is_kept)
+    sums = sums.only(own.axes for own in sums.tables if DAY in own.axes).taken(DAY, np.flatnonzero(is_kept))
+    return replace(
+        sums, dimmed={day: own for day, own in sums.dimmed.items() if day in sums.labels[DAY].values}
     )
 
 

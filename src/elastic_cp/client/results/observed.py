@@ -31,11 +31,10 @@ from elastic_cp.tensor.input.unknown.cell_weights import Folding
 from elastic_cp.tensor.labelling.shown import is_public_by_name
 from elastic_cp.tensor.lookup import ABSENT, rows_among
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.sums.outages import PEAK
 
 WHOLE, UNOBSERVED = label_tables.WHOLE, 50
 """Doubts. The first is for a label of which nothing was observed, or an unobserved one without rows."""
-PEAK = 3
-"""How many times its share of the day's minutes an outage may have had of its counts."""
 
 Doubts = Mapping[str, Mapping[str, int]]
 """By mode and label."""

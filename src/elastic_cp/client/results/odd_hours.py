@@ -1,7 +1,7 @@
 """The hours that no comparison may take for ordinary ones, although the fit does."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import date
 from statistics import median_low
 
@@ -20,6 +20,7 @@ from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.sums.outages import with_passed_over
 from elastic_cp.tensor.sums.tables import DAY, HOUR, Sums, Table
 
+ODD_HOURS = "the clocks skipped or repeated, or that an end of the input may have cut short,"
 FEW_HOURS = 0.04
 """Of a cell's: up to six of a week, and none of a day. An outage takes only some of their rows."""
 
@@ -52,32 +53,48 @@ def night_to_come(by_hour: Array, options: InputOptions) -> range:
     return range(first, math.ceil(options.day_starts_s / HOUR_S))
 
 
+def cut_short(hours: Array, usual: Array, first_hour: int, step: int) -> list[int]:
+    """The hours that an input's first day (`step` 1) or last (-1) lacks, up to one that it has in part."""
+    order = np.roll(np.arange(HOURS_A_DAY), -first_hour)[::step]
+    edge = order[: np.argmax(hours[order] > 0) + 1]
+    due = usual * min(1, hours.sum() / max(usual.sum() - usual[edge[:-1]].sum(), 1))
+    lacks = due[edge] - hours[edge]
+    is_short = [
+        own > 3 * math.sqrt(2 * its)
+        for own, its in ((lacks.sum(), due[edge].sum()), (lacks[-1], due[edge[-1]]))
+    ]
+    return edge[(lacks > 0) & (usual[edge] >= 1)].tolist() if hours.any() and any(is_short) else []
+
+
 def ordinary_cells(
-    days: Sequence[int],
+    ends: Sequence[date],
+    span: Sequence[date],
     axes: Mapping[str, pa.Array],
     hours: Array | None,
     shape: Sequence[int],
-    schema: Schema | None,
-    options: InputOptions,
-) -> Array:
-    """Where these days are folded into (the axes' cells, weekdays, hours): 0 for one with many odd hours.
+    is_by_hour: bool,
+    lists: Iterable[tuple[Schema | None, InputOptions]],
+) -> tuple[Array, float]:
+    """Where a period is folded into (the axes' cells, weekdays, hours): 0 for one with many odd hours.
 
-    Those are of a clock change, or an outage of a column which is no mode may have touched them.
-    `hours` has each of the axes' cells' own, if one of them is a mode of hours.
+    Those are of a clock change, or an outage of a column which is no mode may have touched them. Also gives
+    the most that is `dimmed` of a day. `hours` has each of the axes' cells' own, if one is a mode of hours.
     """
-    named = [day_of(own) for own in (options.since, options.until) if own]
-    days = range(min([*days, *named]), max([*days, *named]) + 1) if days or len(named) > 1 else ()
+    days, dimmed = range(day_of(min(ends)), day_of(max(ends)) + 1) if ends else (), 0.0
     is_odd = np.zeros((1 if hours is None else shape[0], DAYS_A_WEEK, HOURS_A_DAY), bool)
-    for odd, hour in clock_changes(list(map(date_of, days)), options):
-        if hours is not None:
-            is_odd[hours == hour, odd.weekday()] = True
-        elif shape[2] > 1:
-            is_odd[:, odd.weekday(), hour] = True
-    if schema and len(matched(schema, options, passed_over=True).weights):
+    for schema, options in lists:
+        for odd, hour in clock_changes(list(map(date_of, days)), options):
+            if hours is not None:
+                is_odd[hours == hour, odd.weekday()] = True
+            elif is_by_hour:
+                is_odd[:, odd.weekday(), hour] = True
+        if not (schema and len(matched(schema, options, passed_over=True).weights)):
+            continue
         times = {DAY: Labels(np.array(days)), HOUR: Labels(np.arange(HOURS_A_DAY))} if days else {}
         labels = times | {mode: Labels.from_arrow(own) for mode, own in axes.items()}
         blank = Sums(labels, (Table(tuple(labels), np.zeros([*map(len, labels.values())], bool)),))
-        marked = with_passed_over(blank, schema, options, list(map(date_of, [*days[:1], *days[-1:]])))
+        marked = with_passed_over(blank, schema, options, sorted(ends), span)
+        dimmed = max([dimmed, *marked.dimmed.values()])
         for mode in axes:
             marked = marked.taken(mode, labels[mode].positions_in(marked.labels[mode]))
         if (marks := marked.tables[0].unknown) is not None:
@@ -87,4 +104,4 @@ def ordinary_cells(
             ):
                 is_odd[:, weekday_of(day)] |= own.reshape(-1, shape[0]).T
     folded = tuple(at for at in (1, 2) if shape[at] == 1 or not is_odd.any())
-    return np.asarray(is_odd.mean(folded, keepdims=True) <= FEW_HOURS, float)
+    return np.asarray(is_odd.mean(folded, keepdims=True) <= FEW_HOURS, float), dimmed

@@ -4,8 +4,9 @@ Rules:
 - Everything is summed and compared first. What may not be shown then becomes one row, the rest.
 - A row needs ten riders on each side on which it has a count. So does the rest, which the total would give
   away: the least busy rows join it until it has them.
-- A fit counts a label's riders over its whole period. That speaks for a side which has all of those rows.
-  Any other side needs a day with more rows than nine riders make, and more than its busiest card has.
+- A fit counts a label's riders over its whole period, and the most that any nine have there. That speaks
+  for a side which has all of those rows, or more than those nine.
+- Days for which nobody has recorded that need more rows than nine riders make, and than the busiest card.
 """
 
 from collections.abc import Callable
@@ -15,6 +16,7 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.changes.comparison import Comparison
+from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.counts import Counted
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.hidden import are_shown, is_shown_in_part, were_rare, were_shown
@@ -22,7 +24,7 @@ from elastic_cp.client.results.layout import EARLIER, OWN
 from elastic_cp.client.results.sides import Sides
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of
-from elastic_cp.tensor.labelling.users import HANDFUL
+from elastic_cp.tensor.labelling.users import HANDFUL, UNMEASURED, decoded
 from elastic_cp.tensor.sums.busiest import LEAST_ROWS_A_WEEK
 from elastic_cp.tensor.sums.tables import DAY
 
@@ -54,8 +56,9 @@ class _Side(NamedTuple):
     sums: Array
     """(labels, days), in rows."""
     is_counted: Array
-    is_rare: Array
-    """Whether a fit has counted ten, and whether one has counted fewer."""
+    """Whether a fit has counted ten."""
+    is_open: Array
+    """(labels, days): where no fit has found fewer, or bounded what nine have."""
     busiest: Array
 
     def may_show(self, groups: Array) -> Array:
@@ -66,7 +69,7 @@ class _Side(NamedTuple):
             np.add.at(totals, groups, values)
             return totals
 
-        whole, days = summed(self.sums).sum(axis=1), summed(self.sums * ~self.is_rare[:, None])
+        whole, days = summed(self.sums).sum(axis=1), summed(self.sums * self.is_open)
         card, weeks = summed(self.busiest), max(1, self.sums.shape[1] / DAYS_A_WEEK)
         has_a_crowd = days.max(axis=1, initial=0) > (HANDFUL - 1) * RIDERS_ROWS_A_DAY
         is_beyond_a_handful = whole > (HANDFUL - 1) * np.maximum(card, LEAST_ROWS_A_WEEK * weeks)
@@ -126,19 +129,21 @@ def _sides(result: ResultFolder, sides: Sides, mode: str, is_named: Array) -> li
         fits.append((_totals(result, EARLIER, sides, mode, first), is_its, ~is_named | was_rare))
     texts = labels.as_text().to_list()
     busiest = [np.array([own.get(mode, {}).get(text, 0.0) for text in texts]) for own in sides.busiest]
+    common = label_tables.unpacked(result.summary.common_labels)[mode]
+    codes = label_tables.looked_up(labels.as_text().to_arrow(), common)
+    is_measured = (codes > UNMEASURED)[:, None] & is_own
 
     def side(columns: Array) -> _Side:
-        is_counted, is_rare, card = (
-            np.zeros(len(texts), bool),
-            np.zeros(len(texts), bool),
-            np.zeros(len(texts)),
-        )
+        is_counted = (sums * (is_measured & columns)).sum(axis=1) > decoded(codes)
+        is_rare, card = np.zeros(len(texts), bool), np.zeros(len(texts))
         for (totals, its_columns, has_few), most in zip(fits, busiest, strict=True):
             own = sums[:, columns & its_columns].sum(axis=1)
             is_counted |= ~has_few & (own > 0) & np.isclose(own, totals, rtol=1e-9)
             is_rare |= has_few & (own > 0)
             card += most * (own > 0)
-        return _Side(sums[:, columns] / worth, is_counted, is_rare, card / worth)
+        return _Side(
+            sums[:, columns] / worth, is_counted, ~(is_rare[:, None] | is_measured[:, columns]), card / worth
+        )
 
     return [side(is_later & is_compared), side(~is_later & is_compared)]
 

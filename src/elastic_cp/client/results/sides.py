@@ -4,11 +4,12 @@ Rules:
 - A label's day is not compared if outages took over half of it. Nothing else is lost with it.
 - Any other cell that an outage touched is left out of that weekday in every week, on both sides.
 - Against a week or less, an unusual earlier day, such as a holiday, is left out.
-- An hour that the clocks skipped or repeated is left out where hours are compared.
+- An hour that the clocks changed, or that an end of an input cut short, is left out where hours are compared.
 - A label that one side lacks may be one that it withheld, unless it is far busier than all of those were.
 """
 
 import dataclasses
+import functools
 import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -21,9 +22,10 @@ from msgspec.structs import replace
 from elastic_cp.client.changes.period import CannotTell, Counts, Period
 from elastic_cp.client.changes.variation import median_of
 from elastic_cp.client.changes.weeks import are_apart, are_unusual, week_numbers
+from elastic_cp.client.results.odd_hours import cut_short
 from elastic_cp.client.results.withheld import MOST_GROWTH
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, day_of
 from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.sums.tables import DAY, HOUR, WHOLE_INPUT, Axes, Busiest, Sums, Table, aligned
 
@@ -147,7 +149,7 @@ class Sides:
         sums, observed = max(found, key=lambda own: np.abs(own[0]).sum())
         if by == HOUR:
             observed = observed.copy()
-            for column, hour in self.clock_changes:
+            for column, hour in self.odd_hours:
                 observed[column] &= self.sums.labels[HOUR].values != hour
         return np.atleast_2d(sums.T), np.atleast_2d(observed.T)
 
@@ -156,11 +158,24 @@ class Sides:
         """By column."""
         return [day for own in self.periods for day in own.dates]
 
-    @property
-    def clock_changes(self) -> list[tuple[int, int]]:
-        """Columns with their odd hours."""
-        odd = {each for own in self.periods for each in own.clock_changes}
-        return [(column, hour) for column, own in enumerate(self.dates) for day, hour in odd if day == own]
+    @functools.cached_property
+    def odd_hours(self) -> list[tuple[int, int]]:
+        """Columns with those of their hours that the clocks changed, or an end of an input cut short."""
+        odd, dates = {each for own in self.periods for each in own.clock_changes}, self.dates
+        found = [(column, hour) for column, own in enumerate(dates) for day, hour in odd if day == own]
+        if not (dates and HOUR in self.sums.labels and (table := self.sums.table(DAY, HOUR))):
+            return found
+        by_hour, first = np.zeros((len(dates), HOURS_A_DAY)), 0
+        by_hour[:, self.sums.labels[HOUR].values % HOURS_A_DAY] = table.values
+        for own in self.periods:
+            for column, step in ((first, 1), ((first := first + len(own.dates)) - 1, -1)):
+                if len(like := np.setdiff1d(np.flatnonzero(self.slots == self.slots[column]), column)):
+                    usual = np.median(by_hour[like], axis=0) / own.worth
+                    found += [
+                        (column, hour)
+                        for hour in cut_short(by_hour[column] / own.worth, usual, own.first_hour, step)
+                    ]
+        return found
 
     def counts(
         self,

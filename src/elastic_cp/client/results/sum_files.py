@@ -30,6 +30,7 @@ class _Facts(msgspec.Struct):
     """Also those without a row."""
     withheld: dict[str, float]
     busiest: Busiest = {}
+    dimmed: dict[int, float] = {}
 
 
 def write_sums(result: Path, whose: str, sums: Sums) -> None:
@@ -44,7 +45,13 @@ def sum_files(whose: str, sums: Sums) -> dict[str, bytes]:
     days = sums.labels[DAY].values.tolist() if DAY in sums.labels else []
     for number, table in enumerate(sums.tables):
         own_facts = _Facts(
-            len(sums.tables), list(sums.labels), list(table.axes), days, sums.withheld, sums.busiest
+            len(sums.tables),
+            list(sums.labels),
+            list(table.axes),
+            days,
+            sums.withheld,
+            sums.busiest,
+            sums.dimmed,
         )
         facts = {_FACTS: msgspec.json.encode(own_facts)}
         unknown = np.zeros(table.values.shape, bool) if table.unknown is None else table.unknown
@@ -99,7 +106,8 @@ def _sums_in(result: Path, sources: Mapping[Path, Path | pa.BufferReader]) -> Su
         axis: joined(axis, [part.labels[axis] for part in parts if axis in part.labels])
         for axis in facts.axes
     }
-    return Sums(labels, tuple(part.among(labels).tables[0] for part in parts), facts.withheld, facts.busiest)
+    tables = tuple(part.among(labels).tables[0] for part in parts)
+    return Sums(labels, tables, facts.withheld, facts.busiest, facts.dimmed)
 
 
 def _dense(table: pa.Table, facts: _Facts) -> Sums:

@@ -174,7 +174,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     has_personal_times: bool = False
     """No label of the long mode has two times, so they may be the riders' own, as days of birth are."""
     common_labels: dict[int, bytes] = {}
-    """By mode, as `users.packed` gives them: whether many labels of the long mode use each row."""
+    """By mode, as `users.packed` gives them: each row's code from `dictionary.common_labels`."""
     in_filters: tuple[str, ...] = ()
     """The same for the labels that filters name, as `filtered_users.of_many` gives them."""
     riders: int | None = None

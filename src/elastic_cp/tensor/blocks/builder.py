@@ -60,6 +60,7 @@ class BlockBuilder:
         self._opened: Opened | None = None
         self._superseded: Settled | None = None
         self._users: dict[int, Array] | None = None
+        self._top_users: dict[int, Array] = {}
         self._checksums: Checksums | None = None
         """Once it is finished."""
         self._is_sealed = False
@@ -122,7 +123,7 @@ class BlockBuilder:
         with self._lock:
             opened = self._open()
             counted = self._count_users(opened)
-        offers = {shard: Offer({}, {}) for shard in sharding.shards_of(self._block)}
+        offers = {shard: Offer({}, {}, {}, {}) for shard in sharding.shards_of(self._block)}
         for mode, labels in enumerate(opened.labels):
             shards = sharding.layer_shards(self._block, mode)
             places = sharding.places(mode, labels.hashes())
@@ -132,6 +133,8 @@ class BlockBuilder:
                 offers[shard].margins[mode] = opened.margins[mode][start:stop]
                 if mode in counted:
                     offers[shard].users[mode] = counted[mode][start:stop]
+                if mode in self._top_users:
+                    offers[shard].top_users[mode] = self._top_users[mode][start:stop]
         return offers
 
     def opened(self) -> Opened:
@@ -146,8 +149,14 @@ class BlockBuilder:
     def _count_users(self, opened: Opened) -> dict[int, Array]:
         """First before the block is renumbered, while its rows are those of its own labels."""
         if self._users is None:
-            modes = users.counted_modes(self._form.schema, opened.block.slice_mode)
-            self._users = {mode: users.users_in(opened.block, mode) for mode in modes}
+            block = opened.block
+            modes = users.counted_modes(self._form.schema, block.slice_mode)
+            self._top_users = {
+                mode: users.top_users_in(block, mode, opened.margins[block.slice_mode])
+                for mode in modes
+                if block.sizes[mode] <= users.MOST_LABELS and not opened.is_binary
+            }
+            self._users = {mode: users.users_in(block, mode) for mode in modes}
         return self._users
 
     def finish(self, dictionaries: Mapping[int, Dictionary], sharding: Sharding) -> Built:

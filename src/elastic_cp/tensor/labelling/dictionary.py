@@ -21,6 +21,8 @@ class Offer(msgspec.Struct, frozen=True, eq=False):
     """float64: each label's sum of magnitudes over the block's entries."""
     users: dict[int, np.ndarray] = {}
     """As `users.users_in` counts them, in some of the modes."""
+    top_users: dict[int, np.ndarray] = {}
+    """Likewise from `users.top_users_in`, unless the entries are no sums of rows."""
 
 
 class Dictionary(msgspec.Struct, frozen=True, eq=False):
@@ -54,7 +56,10 @@ def merge_offers(
 def common_labels(
     dictionary: Dictionary, grid: Grid, blocks: Sequence[int], offers: Sequence[Offer]
 ) -> dict[int, bytes]:
-    """Whether more than a handful use each row. Blocks of one layer of riders may count the same ones."""
+    """0 for a row that only a handful use, and else a code for the most that a handful have in it.
+
+    Blocks of one layer of riders may count the same ones.
+    """
     by_layer: dict[int, list[Offer]] = {}
     for layer, offer in zip(
         np.unravel_index(blocks, grid.counts)[grid.slice_mode].tolist(), offers, strict=True
@@ -63,16 +68,17 @@ def common_labels(
     common = {}
     for mode in offers[0].users:
         labels = dictionary.labels[mode]
-        total = np.zeros(len(labels), np.int64)
+        total, top = np.zeros(len(labels), np.int64), np.zeros((len(labels), users.HANDFUL - 1))
+        is_measured = all(mode in own.top_users for own in offers)
         for alike in by_layer.values():
-            most = np.zeros_like(total)
+            most, sums = np.zeros_like(total), np.zeros_like(top)
             for offer in alike:
                 rows = offer.labels[mode].positions_in(labels)
                 most[rows] = np.maximum(most[rows], offer.users[mode])
-            total += most
-            if (total >= users.HANDFUL).all():
-                break
-        common[mode] = users.packed(total >= users.HANDFUL)
+                sums[rows] += users.decoded(offer.top_users[mode]) if is_measured else 0
+            total, top = total + most, np.sort(np.hstack([top, sums]))[:, users.HANDFUL - 1 :]
+        codes = users.coded(top.sum(axis=1)).clip(users.UNMEASURED)
+        common[mode] = users.packed(codes * (total >= users.HANDFUL))
     return common
 
 

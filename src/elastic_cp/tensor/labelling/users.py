@@ -18,7 +18,11 @@ HANDFUL = 10
 """Fewer riders than this are a handful."""
 MOST_LABELS = 100_000
 """A longer mode is not counted."""
-_ENTRIES_AT_ONCE = 1 << 16
+UNMEASURED, _STEPS = 1, 5
+"""A higher code bounds a sum, in so many steps to each factor of two. So it tells nobody's exact count."""
+_GIANT = 50
+"""Times the mean slice."""
+_ENTRIES_AT_ONCE, _MEASURED_ENTRIES, _SAMPLED_SLICES = 1 << 16, 1 << 21, 1 << 12
 
 
 def counted_modes(schema: Schema, slice_mode: int) -> list[int]:
@@ -42,6 +46,37 @@ def users_in(block: Block, mode: int) -> Array:
         call("entries_count_users", some, *some.shape, some.itemsize, column, *place, HANDFUL, users, latest)
         first += _ENTRIES_AT_ONCE
     return users[:size]
+
+
+def top_users_in(block: Block, mode: int, totals: Array) -> Array:
+    """(rows, HANDFUL - 1): for each of the mode's rows, codes for the largest sums that slices have in it.
+
+    Of a large block only the busiest slices are read. The `totals` of the others bound theirs.
+    A giant that is in most rows stands for many riders, as a card for cash fares does, and is passed over.
+    """
+    size, column, least = block.sizes[mode], mode - (mode > block.slice_mode), 0.0
+    if (entries := int(block.starts[-1])) > _MEASURED_ENTRIES:
+        some = np.sort(totals[:: 1 + len(totals) // _SAMPLED_SLICES])
+        least = some[max(0, some.cumsum().searchsorted(some.sum() * (1 - _MEASURED_ENTRIES / entries)) - 1)]
+    is_read = totals > least
+    for giant in np.flatnonzero(totals > totals.sum() * max(0.01, _GIANT / (len(totals) or 1))):
+        rows = block.indices[block.starts[giant] : block.starts[giant + 1], column]
+        is_read[giant] = not HANDFUL <= size < 2 * len(np.unique(rows[:: 1 + len(rows) // _ENTRIES_AT_ONCE]))
+    slices, tops = np.flatnonzero(is_read), np.full((size, HANDFUL - 1), float(least))
+    cells = block.indices, block.indices.shape[1], block.indices.itemsize, column
+    values = block.values, block.values.itemsize, block.starts
+    call("entries_top_users", *cells, *values, slices, len(slices), HANDFUL - 1, np.zeros(size), tops)
+    return coded(tops)
+
+
+def coded(sums: Array) -> Array:
+    """Rounded up. The last code stands for any sum."""
+    steps = np.ceil(_STEPS * np.log2(sums.clip(1))) + UNMEASURED + 1
+    return np.asarray(steps.clip(max=255) * (sums > 0), np.uint8)
+
+
+def decoded(codes: Array) -> Array:
+    return np.where(codes == 255, np.inf, 2 ** ((codes - (UNMEASURED + 1.0)) / _STEPS) * (codes > UNMEASURED))
 
 
 def has_two_times(block: Block, schema: Schema) -> bool:

@@ -6,7 +6,7 @@ Rules:
 - On an axis of very many labels, a count that any person could have is left out.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
@@ -31,23 +31,40 @@ def busiest_in(
     if not totals.any():
         return {}
     of_a_person = LEAST_ROWS_A_WEEK * max(1, days / DAYS_A_WEEK) * totals.sum() / rows
+    by_card = (
+        {axis: _by_label(block, card, mode) for axis, mode in axes.items()} | {WHOLE_INPUT: totals[[card]]}
+        for card in very_busy(totals, of_a_person).tolist()
+    )
+    sizes = {axis: block.sizes[mode] for axis, mode in axes.items()}
+    return most_of(by_card, {axis: labels[mode] for axis, mode in axes.items()}, sizes, of_a_person)
+
+
+def very_busy(totals: Array, of_a_person: float) -> Array:
+    """The places of such cards' totals, the busiest first."""
     cards = np.flatnonzero(totals >= max(of_a_person, LEAST_TIMES_THE_MEAN * totals.mean()))
-    telling = [axis for axis, mode in axes.items() if block.sizes[mode] >= MANY_LABELS]
+    return cards[np.argsort(-totals[cards], kind="stable")[:MOST_CARDS]]
+
+
+def most_of(
+    by_card: Iterable[Mapping[str, Array]],
+    labels: Mapping[str, Labels],
+    sizes: Mapping[str, int],
+    of_a_person: float,
+) -> Busiest:
+    """From each very busy card's counts at these `labels`, of axes that have so many in all."""
+    telling = [axis for axis, size in sizes.items() if size >= MANY_LABELS]
     telling = [axis for axis in telling if axis.lower() in PLACES] or telling
-    most, whole = {axis: np.zeros(block.sizes[mode]) for axis, mode in axes.items()}, 0.0
-    for card in cards[np.argsort(-totals[cards], kind="stable")[:MOST_CARDS]].tolist():
-        counts = {axis: _by_label(block, card, mode) for axis, mode in axes.items()}
-        if telling and all(2 * np.count_nonzero(counts[own]) > len(counts[own]) for own in telling):
-            continue
-        most, whole = {axis: np.maximum(most[axis], counts[axis]) for axis in axes}, max(whole, totals[card])
+    most, whole = {axis: np.zeros(len(own)) for axis, own in labels.items()}, 0.0
+    for counts in by_card:
+        if not (telling and all(2 * np.count_nonzero(counts[own]) > sizes[own] for own in telling)):
+            most = {axis: np.maximum(own, counts[axis]) for axis, own in most.items()}
+            whole = max(whole, *(own.sum() for own in counts.values()))
     if not whole:
         return {}
     found = {WHOLE_INPUT: {WHOLE_INPUT: float(whole)}}
     for axis, own in most.items():
         used = np.flatnonzero(own > of_a_person * (len(own) > VERY_MANY_LABELS))
-        found[axis] = dict(
-            zip(labels[axes[axis]].take(used).as_text().to_list(), own[used].tolist(), strict=True)
-        )
+        found[axis] = dict(zip(labels[axis].take(used).as_text().to_list(), own[used].tolist(), strict=True))
     return found
 
 

@@ -27,35 +27,45 @@ from elastic_cp.tensor.labelling.labels import Labels
 from elastic_cp.tensor.source import InputOptions, Schema
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums, joined
 
-LASTING_WEEKS = 12
-"""Before a period. Its sums are also handed on and tracked, so its own weeks are too few to go by."""
+LEAST_WEIGHT = 0.5
+"""An outage that may have taken more of every label leaves nothing to compare."""
+PEAK = 3
+"""How many times its share of the time an outage may have had of the counts."""
 _WEEK_S = DAYS_A_WEEK * DAY_S
 
 
 def with_outages(
-    sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date], earlier: Sums | None = None
+    sums: Sums,
+    schema: Schema,
+    options: InputOptions,
+    ends: Sequence[date],
+    span: Sequence[date] = (),
+    other: Sums | None = None,
 ) -> Sums:
     """`ends` are the period's first and last date, if those are known. The modes' labels must be texts.
 
-    A route that was dark throughout is known only from the `earlier` sums.
+    `span` has the dates that it is compared with. A route that was dark throughout is known only from their
+    sums, the `other` ones.
     """
     sums = _marked(sums, matched(schema, options), schema, options, ends)
-    return with_passed_over(sums, schema, options, ends, earlier)
+    return with_passed_over(sums, schema, options, ends, span, other)
 
 
 def with_passed_over(
-    sums: Sums, schema: Schema, options: InputOptions, ends: Sequence[date], earlier: Sums | None = None
+    sums: Sums,
+    schema: Schema,
+    options: InputOptions,
+    ends: Sequence[date],
+    span: Sequence[date] = (),
+    other: Sums | None = None,
 ) -> Sums:
     """Marks what a fit does not: a station's outage in its district, its routes, or else in all labels.
 
-    One that lasts through all weeks that may be compared takes as much from each, and marks nothing.
-    Nor does one of all labels in sums without days, of which its shortest would leave nothing.
+    One that lasts through all compared dates takes as much from each, and marks nothing.
     """
     assert options.unknown
     rows, listed = matched(schema, options, passed_over=True), options.unknown.rows()
-    start, end = _seconds_of(ends, schema, options)
-    if ends:
-        start -= LASTING_WEEKS * _WEEK_S
+    start, end = _seconds_of(sorted([*ends, *span]) if ends else (), schema, options)
     rows = rows.chosen((rows.times[0] > start) | (rows.times[1] < end))
     for column, texts, codes in zip(listed.columns, listed.labels, listed.codes, strict=True):
         if schema.mode_called(column) or not (codes[rows.numbers] >= 0).any():
@@ -66,14 +76,35 @@ def with_passed_over(
                 rows = rows.chosen(is_kept[codes[rows.numbers]])
         for number, mode in enumerate(schema.modes):
             if mode.name in sums.labels and number not in rows.codes:
-                known = [own.labels[mode.name] for own in (sums, earlier) if own and mode.name in own.labels]
+                known = [own.labels[mode.name] for own in (sums, other) if own and mode.name in own.labels]
                 labels = joined(mode.name, known).to_arrow()
                 found = _touched(mode.source, labels, column, text_array(texts), options)
                 rows = _narrowed(rows, number, codes, *found) if found else rows
-    if DAY not in sums.labels:
-        is_narrow = np.zeros(len(rows.weights), bool)
-        rows = rows.chosen(np.any([is_narrow, *(own != WHOLE for own in rows.codes.values())], axis=0))
+    sums, rows = _dimmed(sums, rows, _seconds_of(ends, schema, options), day_starts_s(schema, options))
     return _marked(sums, rows, schema, options, ends)
+
+
+def _dimmed(sums: Sums, rows: Matched, period: tuple[int, int], start_s: int) -> tuple[Sums, Matched]:
+    """Where marks on all labels would leave little, it notes what part they may lack. Gives the other rows.
+
+    That is so without days, and for a slight outage of over half a week. A period without ends is a week.
+    """
+    is_wide = np.all([rows.weights < 1, *(own == WHOLE for own in rows.codes.values())], axis=0)
+    if DAY in sums.labels:
+        is_wide &= (rows.weights >= LEAST_WEIGHT) & (rows.times[1] - _WEEK_S // 2 > rows.times[0])
+        days = sums.labels[DAY].values.tolist()
+        periods = {day: (day * DAY_S + start_s, (day + 1) * DAY_S + start_s) for day in days}
+    else:
+        periods = {0: period}
+    dimmed, lost = dict(sums.dimmed), 1 - rows.weights[is_wide]
+    for day, (start, end) in periods.items():
+        seconds = np.diff(rows.times[:, is_wide].clip(start, end).astype(float), axis=0)[0]
+        share = PEAK * (lost @ seconds) / (end - start if end < FOREVER else _WEEK_S)
+        if (share := float(min(share, lost[seconds > 0].max(initial=0)))) > 1 - LEAST_WEIGHT:
+            return sums, rows
+        if share > dimmed.get(day, 0):
+            dimmed[day] = share
+    return replace(sums, dimmed=dimmed), rows.chosen(~is_wide)
 
 
 def _given(name: str, column: str, texts: pa.Array, options: InputOptions) -> pa.Array | None:
@@ -109,7 +140,7 @@ def _narrowed(rows: Matched, mode: int, codes: Array, labels: pa.Array, touched_
 def _seconds_of(ends: Sequence[date], schema: Schema, options: InputOptions) -> tuple[int, int]:
     if not ends:
         return -FOREVER, FOREVER
-    first, last = day_of(options.since or ends[0]), day_of(options.until or ends[-1])
+    first, last = day_of(ends[0]), day_of(ends[-1])
     return first * DAY_S + day_starts_s(schema, options), (last + 1) * DAY_S + day_starts_s(schema, options)
 
 

@@ -82,6 +82,8 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
     withheld: dict[str, float] = {}
     """By axis, the sum over the labels that were taken out, which tells them from labels without rows."""
     busiest: Busiest = {}
+    dimmed: dict[int, float] = {}
+    """By day, or under 0 without days: the part of any label's count that unmarked outages may have taken."""
 
     @staticmethod
     def of(labels: Mapping[str, Labels], tables: Iterable[Table]) -> "Sums":
@@ -156,6 +158,7 @@ class Sums(msgspec.Struct, frozen=True, eq=False):
             sums,
             withheld={axis: own for axis, own in self.withheld.items() if axis in sums.labels},
             busiest={axis: own for axis, own in self.busiest.items() if axis in (*sums.labels, WHOLE_INPUT)},
+            dimmed=self.dimmed,
         )
 
     def used(self) -> "Sums":
@@ -216,7 +219,7 @@ def total(parts: Iterable[Sums], blocks: int = 1) -> Sums:
             tuple(map(_added, one.tables, other.tables)),
             merged(one.busiest, other.busiest, max),
         )
-        whole = Sums(one.labels, tables, one.withheld | other.withheld, busiest)
+        whole = Sums(one.labels, tables, one.withheld | other.withheld, busiest, one.dimmed | other.dimmed)
     return whole
 
 

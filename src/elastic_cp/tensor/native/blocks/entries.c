@@ -33,3 +33,25 @@ Status entries_count_users(const uint8_t *indices, int64_t count, int64_t width,
     }
     return OK;
 }
+
+INLINE double value_at(const void *values, int64_t at, int bytes) {
+    if (bytes < 4) return bytes == 1 ? ((const uint8_t *)values)[at] : ((const uint16_t *)values)[at];
+    return __builtin_fabs(bytes == 4 ? ((const float *)values)[at] : ((const double *)values)[at]);
+}
+
+/* For each row of a column, keeps the `most` largest sums that one of the `slices` has in it, rising. `sums` is zeroed. */
+Status entries_top_users(const uint8_t *indices, int64_t width, int64_t bytes, int64_t column, const uint8_t *values,
+                         int64_t value_bytes, const int64_t *starts, const int64_t *slices, int64_t count, int64_t most,
+                         double *sums, double *tops) {
+    for (const int64_t *slice = slices; slice < slices + count; slice++) {
+        for (int64_t i = starts[*slice]; i < starts[*slice + 1]; i++)
+            sums[index_at(indices, i * width + column, bytes)] += value_at(values, i, value_bytes);
+        for (int64_t i = starts[*slice]; i < starts[*slice + 1]; i++) {
+            uint32_t row = index_at(indices, i * width + column, bytes);
+            double sum = sums[row], *top = tops + row * most;
+            for (int64_t at = 0; at < most && top[at] < sum; at++) top[at] = at + 1 < most && top[at + 1] < sum ? top[at + 1] : sum;
+            sums[row] = 0;
+        }
+    }
+    return OK;
+}

@@ -1,0 +1,124 @@
+"""Takes out the anomalies that one very busy card can have made by coming or going.
+
+The earlier periods' busiest cards were counted by their fits. The input's are counted only where a rise that
+one could make is listed.
+"""
+
+import contextlib
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+
+import numpy as np
+
+from elastic_cp.client.anomalies.findings import Anomaly
+from elastic_cp.client.anomalies.listed_cells import LEAST_DAY_SCORE
+from elastic_cp.client.changes.verdict import CLOSED, MOST_OF_A_CARD
+from elastic_cp.client.groups import Grouping
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.label_tables import texts_of
+from elastic_cp.client.results.layout import OWN
+from elastic_cp.client.results.modes import time_of
+from elastic_cp.errors import InputError
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
+from elastic_cp.tensor.margins import Margin
+from elastic_cp.tensor.source import Filter
+from elastic_cp.tensor.sums import busiest
+from elastic_cp.tensor.sums.outages import PEAK
+from elastic_cp.tensor.sums.tables import WHOLE_INPUT, Busiest, merged
+
+SumBy = Callable[[Sequence[str], tuple[Filter, ...]], Margin]
+"""Sums the input by some modes, with more filters. With several, it is by weekday too if it can be."""
+Cells = Mapping[str, Collection[str]]
+"""An anomaly's labels by mode. A group has several."""
+
+
+def beyond_one_card(
+    found: Sequence[Anomaly],
+    results: Sequence[ResultFolder],
+    grouped: Iterable[Grouping],
+    days: int,
+    sum_by: SumBy,
+) -> list[Anomaly]:
+    """The input has so many `days`. What has shut or opened stays listed, as does a shift that most labels share."""
+    result, groups = results[0], {own.name: own for own in grouped}
+    most = MOST_OF_A_CARD * max(1, days / DAYS_A_WEEK) * result.summary.event_worth
+
+    def cells_of(own: Anomaly) -> Cells:
+        cells = {}
+        for name, label in own.labels.items():
+            if group := groups.get(name):
+                labels = result.labels(group.mode)
+                cells[group.mode] = texts_of(labels.filter(group.of(labels, False) == label))
+            elif name in result.modes and not time_of(result, name):
+                cells[name] = [str(label)]
+        return cells
+
+    doubted = {
+        at: cells_of(own)
+        for at, own in enumerate(found)
+        if abs(own.observed - own.expected) < most
+        and min(own.observed, own.expected) > CLOSED * max(own.observed, own.expected)
+        and None not in own.labels.values()
+        and own.labels.keys().isdisjoint(result.summary.rider_modes)
+    }
+    before: Busiest = {}
+    for each in results if doubted else ():
+        share = (days / len(each.summary.dates) if days and each.summary.dates else 1) / len(results)
+        if sums := each.sums(OWN):
+            before = merged(before, sums.busiest, lambda known, own, share=share: known + share * own)  # type: ignore[misc]
+    now: list[Busiest] = [{}, {}]
+    if rises := [cells for at, cells in doubted.items() if found[at].observed > found[at].expected]:
+        with contextlib.suppress(InputError):  # So many cards use those labels that none can matter.
+            now = _of_the_input(result, rises, days, sum_by)
+
+    def stands(own: Anomaly, cells: Cells) -> bool:
+        gap = abs(own.observed - own.expected)
+        is_of_a_day = len(own.labels) > len(cells)
+        cards = now[is_of_a_day] if own.observed > own.expected else before
+        by_mode = (
+            sum(cards.get(mode, {}).get(label, 0) for label in its)
+            for mode, its in cells.items()
+            if mode in cards
+        )
+        card = min([cards.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0), *by_mode])
+        card *= PEAK / DAYS_A_WEEK if is_of_a_day and cards is before else 1
+        return 3 * card <= gap or own.score * (1 - card / gap) >= LEAST_DAY_SCORE
+
+    return [own for at, own in enumerate(found) if at not in doubted or stands(own, doubted[at])]
+
+
+def _of_the_input(result: ResultFolder, rises: Sequence[Cells], days: int, sum_by: SumBy) -> list[Busiest]:
+    """In all of it, and on one weekday."""
+    summary = result.summary
+
+    def among(mode: str, labels: Iterable[str]) -> Filter:
+        listed = Filter.packed(sorted(labels), summary.reading().exact_labels)
+        return Filter(name=summary.names.asked_as(mode), keeps=True, listed=listed, is_inherited=True)
+
+    if not (card := next(iter(summary.rider_modes), None)):
+        return [{}, {}]
+    common = [mode for mode in rises[0] if all(mode in own for own in rises)][:1]
+    totals = sum_by(
+        [card], tuple(among(mode, {label for own in rises for label in own[mode]}) for mode in common)
+    )
+    least = busiest.LEAST_ROWS_A_WEEK * max(1, days / DAYS_A_WEEK) * summary.event_worth
+    if not len(rows := busiest.very_busy(totals.sums, least)):
+        return [{}, {}]
+    cards, places = (
+        totals.labels[0].take(rows),
+        [own for own in result.modes if own.lower() in busiest.PLACES],
+    )
+    only, counts, labels = among(card, cards.as_text().to_list()), {}, {}
+    for mode in {*places, *(mode for own in rises for mode in own)} or result.modes[1:2]:
+        margin = sum_by([card, mode], (only,))
+        counts[mode] = np.atleast_3d(margin.sums)[cards.positions_in(margin.labels[0])]
+        labels[mode] = margin.labels[1]
+    sizes = {mode: result.shape[result.mode_index(mode)] for mode in counts}
+    return [
+        busiest.most_of(
+            ({mode: over_days(own[row], -1) for mode, own in counts.items()} for row in range(len(cards))),
+            labels,
+            sizes,
+            least,
+        )
+        for over_days in (np.sum, np.max)
+    ]
