@@ -160,8 +160,9 @@ def test_few_labels_vary_as_a_finer_modes_do_while_there_is_one_earlier_week():
         rates = np.outer(STATIONS, [6, 3, 1])[..., None] * random.lognormal(0, 0.04, (40, 3, 2))
         cells = random.poisson(rates[..., None] * SHAPE).reshape(40, 3, 14).astype(float)
         stations, total = compare(counts_of(cells.sum(axis=1))), counts_of(cells.sum(axis=(0, 1))[None])
-        one, other = compare(total).total, compare(total, finer=lambda own=stations: own).total
-        alone += not one.low < 0 < one.high
+        beside_finer = compare(total, finer=lambda own=stations: own)
+        alone += compare(total).noise[0] < beside_finer.noise[0] / 4
+        other = beside_finer.total
         beside += not other.low < 0 < other.high
         assert not other.listed
     assert alone >= 10 and beside <= 1

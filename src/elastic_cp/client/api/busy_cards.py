@@ -11,6 +11,7 @@ import numpy as np
 
 from elastic_cp.client.anomalies.findings import Anomaly
 from elastic_cp.client.anomalies.listed_cells import LEAST_DAY_SCORE
+from elastic_cp.client.anomalies.question import WEEKDAY
 from elastic_cp.client.changes.verdict import CLOSED, MOST_OF_A_CARD
 from elastic_cp.client.groups import Grouping
 from elastic_cp.client.results.folder import ResultFolder
@@ -38,7 +39,7 @@ def beyond_one_card(
     days: int,
     sum_by: SumBy,
 ) -> list[Anomaly]:
-    """The input has so many `days`. What has shut or opened stays listed, as does a shift that most labels share."""
+    """The input has so many `days`. What has shut or opened stays listed, as does a shared shift."""
     result, groups = results[0], {own.name: own for own in grouped}
     most = MOST_OF_A_CARD * max(1, days / DAYS_A_WEEK) * result.summary.event_worth
 
@@ -57,7 +58,7 @@ def beyond_one_card(
         for at, own in enumerate(found)
         if abs(own.observed - own.expected) < most
         and min(own.observed, own.expected) > CLOSED * max(own.observed, own.expected)
-        and None not in own.labels.values()
+        and all(label is not None or name == WEEKDAY for name, label in own.labels.items())
         and own.labels.keys().isdisjoint(result.summary.rider_modes)
     }
     before: Busiest = {}
@@ -72,7 +73,7 @@ def beyond_one_card(
 
     def stands(own: Anomaly, cells: Cells) -> bool:
         gap = abs(own.observed - own.expected)
-        is_of_a_day = len(own.labels) > len(cells)
+        is_of_a_day = sum(label is not None for label in own.labels.values()) > len(cells)
         cards = now[is_of_a_day] if own.observed > own.expected else before
         by_mode = (
             sum(cards.get(mode, {}).get(label, 0) for label in its)

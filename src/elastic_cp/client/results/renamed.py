@@ -27,10 +27,8 @@ def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[
 
             def with_one(table: Table, axis: str = axis) -> Table:
                 at = table.axes.index(axis)
-                return Table(
-                    table.axes,
-                    *(own if own is None else moved(own, at) for own in (table.values, table.unknown)),
-                )
+                unknown = None if table.unknown is None else moved(table.unknown, at)
+                return Table(table.axes, moved(table.values, at), unknown)
 
             tables = tuple(with_one(own) if axis in own.axes else own for own in sides.sums.tables)
             sides = dataclasses.replace(sides, sums=replace(sides.sums, tables=tables))
