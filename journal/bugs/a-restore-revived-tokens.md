@@ -1,6 +1,6 @@
 # A restore brought revoked tokens back to life
 
-Status: fixed, but for the moment between the start of the ledger and that of a node.
+Status: fixed.
 
 **Found by** reading the manual against its promises (K28). The tokens are one value of the ledger, and go back with it. The manual only advised to repeat later revocations.
 
@@ -10,6 +10,8 @@ My first fix went only by the marks in datasets' folders. A test showed that a c
 
 **Costs.** The tokens also wait after a restore of only some machines, which undoes nothing. A restored machine that starts late has them wait again.
 
-**Still open.** A gateway that reads the restored ledger before any node has started serves the old list until one has. A local cluster's ledger is a file, so there that lasts while the cluster is down.
+**Before the first node.** A gateway that read the restored ledger before any node had started served the old list. For a local cluster it now looks at the nodes' marks itself, which the script makes before it copies the ledger. On real machines it cannot see them. There a node marks the tokens before it stands for election, and a gateway that has not read them for 3.5 s first asks for a leader. So a gateway that was idle serves nobody during a takeover. My first test of this passed without the fix, since the window is usually a fraction of a second; it now holds the nodes back.
+
+**A gateway that stayed up** through a local cluster's restore never found the ledger again, since a client [must not reconnect by itself](a-client-wrote-to-a-local-ledger-that-was-moved-aside.md). The gateway and the dashboard now keep their socket, and begin afresh with a new client once the new cluster runs.
 
 **Tests.** `tests/gateway/test_restored_tokens.py`, and `test_tokens_of_a_ledger_that_went_back_wait_for_the_operator` in the simulator.

@@ -20,3 +20,9 @@ Smaller ones: the keyboard's focus survives a renewal, Back to a refused form wo
 **Still so.** The time left of a fit is an estimate, and once read 24 s when 2 s were left.
 
 **Test.** `tests/gateway/test_pages.py`. The script's behaviour was tried in Chromium, which CI does not have.
+
+## Tried again
+
+All thirteen faults but the tenth, which is about a comparison's contents, were tried again by a model's script in Chromium. It went through nginx with its defaults, with TLS and under `/cp/`, to two machines with etcd. Signing in, the report, the changes, the form and the status page were seen at 1280 and 375 pixels, and none was wider than the window. The analysts' tutorial ran from the pure-Python wheel through that nginx and tinyproxy's `CONNECT`. nginx refused an upload over 1 MB, and the message named the proxy.
+
+Three small faults were new. The page of changes dropped the notes of its table, such as which labels it leaves out. The browser refused a time limit of 2.5. Back from a refused form led to the first dataset's.

@@ -1,10 +1,13 @@
 """Input in folders such as `card=123`, whose names must not outlast an erasure."""
 
+import asyncio
 import time
 
+import pyarrow.parquet as pq
 import pytest
 
-from elastic_cp import Cluster, InputError, erase
+from elastic_cp import Cluster, InputError, Result, erase, fit
+from elastic_cp.protocol.access.control import Control
 from tests.cli.searching import places_of
 from tests.cluster.waiting import eventually
 from tests.tensor.reading_support import save
@@ -101,3 +104,56 @@ def test_no_name_of_a_file_or_a_plain_folder_reaches_the_ledger_or_a_log(tmp_pat
     for needle, places in places_of([b"CARD-", b"Jane", job.id.encode()], tmp_path / "cluster").items():
         in_ledger_or_log = [own for own in places if not own.startswith("/") or ".log" in own]
         assert bool(in_ledger_or_log) == (needle == job.id.encode()), in_ledger_or_log
+
+
+def test_an_id_that_is_glued_to_letters_leaves_the_nodes_and_a_result(tmp_path):
+    cards, result = [str(700021 + at) for at in range(12)], tmp_path / "result"
+    (taps := tmp_path / "taps").mkdir()
+    for number, name in enumerate(["card700021.csv", "700022 refund.csv", "card700023.csv"]):
+        times = [f"2025-03-{3 + number:02} 08:{at:02}:07" for at in range(12)]
+        save(taps / name, {"card": cards, "station": [f"S{at % 3}" for at in range(12)], "time": times})
+    with Cluster.up(tmp_path / "cluster", 2) as cluster:
+        try:
+            (dataset := cluster.dataset("taps")).add(taps, modes=MODES, no_key=True)
+            fit(taps, 1, result, cluster=cluster, modes=["card", "station"])
+            cluster.delete(Result(result).summary.job)
+            dataset.erase({"card": cards[:2]})
+            erase(result, {"card": cards[:2]})
+            assert dataset.add(taps).files_added == 0
+            eventually(lambda: not places_of([b"card700021", b"700022 refund"], tmp_path / "cluster", result))
+            assert str(taps / "card700023.csv") in [own.path for own in Result(result).summary.inputs]
+        finally:
+            cluster.down()
+
+
+def test_a_refusal_after_an_erasure_is_listed_since_it_may_quote_the_rider(cluster, tmp_path):
+    write_week(taps := tmp_path / "taps", 0)
+    (dataset := cluster.dataset("quoted")).add(taps, modes=MODES, no_key=True)
+    dataset.erase({"card": CARDS[:1]})
+    (late := tmp_path / "late.csv").write_text(f"card,station,time\nA,S1,2025-03-20 08:00\nB,S1,{CARDS[0]}\n")
+    with pytest.raises(InputError, match=CARDS[0]):
+        dataset.add(late)
+    [refused] = (own.job for own in cluster.jobs() if own.bad_input and own.dataset == "quoted")
+    eventually(lambda: refused in dataset.show().jobs_before_erasure)
+
+
+def test_a_warm_start_that_waited_through_an_erasure_exports_no_earlier_row_of_the_rider(
+    cluster, tmp_path, monkeypatch
+):
+    write_week(taps := tmp_path / "taps", 0)
+    (dataset := cluster.dataset("waited")).add(taps, modes=MODES, no_key=True)
+    earlier = fit(dataset, 1, tmp_path / "earlier", cluster=cluster, modes=MODES[:2], public=["card"])
+    submit = Control.submit
+
+    async def erase_first(*arguments):
+        monkeypatch.undo()
+        await asyncio.to_thread(dataset.erase, {"card": CARDS[:1]})
+        return await submit(*arguments)
+
+    monkeypatch.setattr(Control, "submit", erase_first)
+    result = fit(dataset, out=tmp_path / "later", cluster=cluster, warm_start=earlier)
+    labels = {
+        own for path in result.path.rglob("*.parquet") for own in pq.read_table(path)["label"].to_pylist()
+    }
+    assert any(result.path.glob("previous/*")) and labels & {*CARDS} == {*CARDS[1:]}
+    assert not places_of([CARDS[0].encode()], result.path)

@@ -1,17 +1,12 @@
-"""Open bugs: what is left of a rider. See journal/bugs/erased-riders-leave-traces.md."""
+"""An open bug: what is left of a rider. See journal/bugs/erased-riders-leave-traces.md."""
 
 import pandas as pd
 import pytest
 
 from elastic_cp import erase, fit
-from elastic_cp.protocol.core.bare_paths import bare
 from tests.cli.running import TAP_MODES, taps
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="erased-riders-leave-traces")
-
-
-def test_the_ledger_has_no_short_number_of_a_files_name():
-    assert "123" not in bare("/srv/taps/file-123.csv", ("/srv/taps",))
 
 
 def test_an_erased_riders_taps_leave_a_results_sums(cluster, tmp_path):

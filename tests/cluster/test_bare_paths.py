@@ -16,6 +16,8 @@ KNOWN = "/srv/mta", "s3://our-lake"
         ("/srv/mta/C123.parquet", "/srv/mta/*.parquet"),
         ("/srv/mta/C123/week-1.csv.gz", "/srv/mta/*/week-1.csv.gz"),
         ("/srv/mta/taps-123.CSV", "/srv/mta/*.CSV"),
+        ("/srv/mta/file-123.csv", "/srv/mta/*.csv"),
+        ("/srv/mta/batch_12/chunk7.csv", "/srv/mta/*/*.csv"),
         ("/srv/mta/7.parquet", "/srv/mta/*.parquet"),
         ("/srv/mta/20250303.parquet", "/srv/mta/*.parquet"),
         ("/srv/mta/doe.jane", "/srv/mta/*"),

@@ -1,13 +1,15 @@
 """Refusals in the audit record, and what calls that run side by side must not share."""
 
 import asyncio
+import contextlib
+import io
 import json
 import threading
 import warnings
 from unittest import mock
 
 import pytest
-from aiohttp import web
+from aiohttp import ClientError, web
 from aiohttp.test_utils import TestClient, TestServer
 
 from elastic_cp.client import notes
@@ -103,6 +105,24 @@ def test_an_abandoned_call_keeps_its_place_until_its_thread_ends(site, tmp_path,
         served(server.gateway(site.cluster, audit.Audit(tmp_path / "audit"), tmp_path), story)
     finally:
         may_end.set()
+
+
+def test_a_token_that_is_revoked_amid_its_files_leaves_a_line(site, tmp_path, monkeypatch):
+    async def holder(self, secret, real=gate.Gate.holder):
+        if opened:
+            raise gate.SignedOut("revoked")
+        return await real(self, secret)
+
+    async def story(client):
+        with contextlib.suppress(ClientError):
+            await (await client.post("/v1/cluster.jobs", headers=bearer(site, "viewer"))).read()
+
+    opened, record = [], audit.Audit(tmp_path / "audit")
+    file = mock.Mock(open=lambda _: opened.append(True) or io.BytesIO(b"rows"))
+    monkeypatch.setattr(gate.Gate, "holder", holder)
+    monkeypatch.setattr(Session, "run", lambda _: (wire.Reply("value"), [file]))
+    served(server.gateway(site.cluster, record, tmp_path), story)
+    assert json.loads(record.path.read_text())["outcome"] == "SignedOut"
 
 
 def bearer(site, name):

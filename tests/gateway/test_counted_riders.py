@@ -119,3 +119,14 @@ def test_a_short_column_of_passengers_is_not_taken_for_the_riders(site):
     modes = ["account", "station", "tapped_at", "passengers"]
     site.cluster.dataset("parties").add(rows, modes=modes, no_key=True)
     elastic_cp.fit("dataset:parties", 1, cluster=site.of("analyst"), modes=["station", "tapped_at:hour"])
+
+
+@pytest.mark.parametrize("form", ["station={}", "station!={}", "station=Zoo,{}", "station!=Zoo,{}"])
+def test_a_refusal_confirms_no_guess_of_a_rare_label(site, form):
+    def refusal(label):
+        with pytest.raises(Forbidden) as raised:
+            site.of("analyst").submit("dataset:taps", 1, modes=TAP_MODES, where=form.format(label))
+        return str(raised.value).replace(label, "")
+
+    guesses = [LONELY_STATION.lower(), "Hermit Dale", *[LONELY_STATION] * ("Zoo" not in form)]
+    assert len({*map(refusal, guesses)}) == 1

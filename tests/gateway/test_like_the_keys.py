@@ -30,21 +30,29 @@ def results(site, tmp_path_factory):
 
 
 def drawn(draw):
-    period = {"since": f"2025-03-{draw.choice((17, 24))}", "until": f"2025-03-{draw.choice((28, 30))}"}
-    return draw.choice(
-        [
-            ("changes", {"by": draw.choice(["station", "fare", "component"]), **period}),
-            ("anomalies", {"by": draw.choice([["station"], ["station", "weekday"], ["fare"]]), **period}),
-            ("score", period),
-            ("assign", {"summary": True, **period}),
-        ]
-    )
+    """One of each kind, and some twice."""
+    for name in ("changes", "anomalies", "score", "assign", "inspect", "fit", "changes", "anomalies"):
+        own = {"since": f"2025-03-{draw.choice((17, 24))}", "until": f"2025-03-{draw.choice((28, 30))}"}
+        more = {
+            "changes": {"by": draw.choice(["station", "fare", "component"])},
+            "anomalies": {"by": draw.choice([["station"], ["station", "weekday"], ["fare"]])},
+            "assign": {"summary": True},
+            "inspect": {"modes": draw.choice([TAP_MODES, TAP_MODES[1:]])},
+            "fit": {"where": draw.choice(["fare=pass", "station!=Zoo", "tapped_at:hour=6..12"])},
+        }
+        yield name, own | more.get(name, {})
 
 
 def asked(cluster, result, name, arguments):
     """The answer as plain rows, and its notes."""
     told = set()
     notes.listener.set(lambda text, _: told.add(text))
+    if name == "inspect":
+        found = elastic_cp.inspect(DATA, cluster=cluster, **arguments)
+        return [{"rows": found.rows, "shape": [own.size for own in found.modes]}, found.rows_by_day], told
+    if name == "fit":
+        found = elastic_cp.fit(DATA, 1, cluster=cluster, modes=TAP_MODES, **arguments).summary
+        return [{"nnz": found.nnz, "total": found.total, "fit": found.fit}], told
     answer = getattr(elastic_cp, name)(result, DATA, cluster=cluster, **arguments)
     if name == "score":
         return [{"fit": answer.fit, "nnz": answer.nnz}], told
@@ -62,7 +70,7 @@ def are_alike(one, other):
 @pytest.mark.parametrize("seed", range(2))
 def test_a_token_gets_the_answers_and_notes_of_the_keys_or_is_told_what_is_withheld(site, results, seed):
     draw = random.Random(seed)
-    questions = [drawn(draw) for _ in range(6)]
+    questions = list(drawn(draw))
     clusters = {who: site.cluster if who == "keys" else site.of(who) for who in results}
     calls = [(who, at) for who in results for at in range(len(questions))]
     draw.shuffle(calls)

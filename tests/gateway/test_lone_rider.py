@@ -1,5 +1,6 @@
 """A lone rider is planted in random feeds. No route gives a viewer or an analyst that label or its counts."""
 
+import itertools
 import json
 import re
 from collections import Counter
@@ -13,6 +14,9 @@ import pytest
 
 import elastic_cp
 from elastic_cp import Forbidden
+from elastic_cp.client.remote.connection import Connection
+from elastic_cp.client.remote.wire import HELLO
+from elastic_cp.gateway.rules import RULES
 from tests.cli.running import taps
 from tests.gateway.site import running_site, text_under, unpacked
 from tests.gateway.test_privacy import attempt
@@ -31,7 +35,7 @@ class Feed:
     """Two weeks of a crowd. In the first, the lone rider makes `count` taps, and `at_night` of them alone."""
 
     def __init__(self, seed, column):
-        random, self.column = np.random.default_rng(seed), column
+        random, self.column, self.trips = np.random.default_rng(seed), column, itertools.count()
         self.count, self.at_night = int(random.integers(1650, 1690)), int(random.integers(1550, 1600))
         hours = np.where(np.arange(self.count) < self.at_night, 3, random.choice([8, 13, 17], self.count))
         days = random.choice([0, 1, 3, 4, 5, 6], self.count)
@@ -46,6 +50,16 @@ class Feed:
         self.without = {"modes": ["station", "tapped_at:15min", "tapped_at:date"], "public": ["date"]}
         self.having = {"modes": [column, "station", "tapped_at:hour-of-week", "fare"]}
 
+    def stored(self, rows, **more):
+        """The arguments of an add. Some feeds have a column that could pass for the riders'."""
+        own = {"no_key": True, "equal_rows_are_usual": True} | more
+        if self.column == "account":
+            rows = rows.append_column("passengers", [np.arange(len(rows)) % 3])
+        if self.column == "smartcard":
+            rows = rows.append_column("fahrt", [[f"F{next(self.trips):x}z" for _ in range(len(rows))]])
+            own["riders"] = self.column
+        return own | {"data": rows, "modes": rows.column_names}
+
     def found_in(self, text):
         text = _TOTAL_OF_ERASURES.sub(b"", _OF_NO_RIDER.sub(b"", text))
         counts = (
@@ -57,11 +71,10 @@ class Feed:
 
 def operators_jobs(cluster, feed, folder):
     """Returns those of the crowd. The others have only the lone rider, and load in all three ways."""
-    own = {"no_key": True, "equal_rows_are_usual": True, "modes": feed.lone.column_names}
     both = pa.concat_tables([feed.weeks[0], feed.lone, feed.weeks[1]])
-    cluster.dataset("crowd").add(both, **own)
-    cluster.dataset("one").add(feed.lone, **own)
-    cluster.dataset("chosen").add(both, where={feed.column: LABELS[0]}, **own)
+    cluster.dataset("crowd").add(**feed.stored(both))
+    cluster.dataset("one").add(**feed.stored(feed.lone))
+    cluster.dataset("chosen").add(**feed.stored(both, where={feed.column: LABELS[0]}))
     pq.write_table(feed.lone, file := folder / f"{LABELS[0]}.parquet")
     submit, places = cluster.submit, feed.without | {"public": ["date", "station"]}
     alone = [
@@ -106,10 +119,31 @@ def analysts_answers(analyst, feed, job, folder):
     return repr([own.to_pylist() if isinstance(own, pa.Table) else own for own in got]).encode()
 
 
+def analysts_jobs(analyst, feed, folder):
+    """Returns the two that are kept, and what it is told as it steers them and others."""
+    first = analyst.submit("dataset:crowd", 1, until="2025-03-09", **feed.having)
+    result = first.finish(folder)
+    later, extra = (analyst.submit("dataset:crowd", warm_start=result, since="2025-03-10") for _ in range(2))
+    later.wait()
+    calls = (
+        extra.cancel,
+        extra.restart,
+        extra.wait,
+        extra.delete,
+        partial(analyst.delete, extra.id),
+        partial(analyst.delete_older_than, "1d", mine=True),
+        partial(first.trace, folder / "trace.json"),
+        partial(elastic_cp.verify, result, "dataset:crowd", cluster=analyst),
+        partial(elastic_cp.expected, result, ["station"], beside="dataset:crowd", cluster=analyst),
+    )
+    return [first.id, later.id], repr([*map(attempt, calls)]).encode()
+
+
 def everything(site, who, folder):
     """All that the token can read, as bytes."""
     cluster, paths = site.of(who), ["/", "/metrics", "/fit"]
     got = [cluster.jobs(), cluster.survey(), cluster.machines(), cluster.datasets()]
+    got += [cluster.nodes(), cluster.overview(), cluster.wait_for_ledger(30)]
     got += [cluster.dataset(own.name).show() for own in site.cluster.datasets()]
     for job in (cluster.job(own.job) for own in site.cluster.jobs()):
         got += map(
@@ -142,10 +176,16 @@ def site(tmp_path_factory):
 
 
 @pytest.mark.parametrize(("seed", "column"), list(enumerate(["card", "account", "smartcard"])))
-def test_no_route_shows_a_lone_rider(site, tmp_path, seed, column):
-    cluster, feed = site.cluster, Feed(seed, column)
+def test_no_route_shows_a_lone_rider(site, tmp_path, monkeypatch, seed, column):
+    cluster, feed, routes, call = site.cluster, Feed(seed, column), set(), Connection.call
     crowds = operators_jobs(cluster, feed, tmp_path)
     assert len(feed.found_in(everything(site, "private-viewer", tmp_path / "private"))) > 20
+    monkeypatch.setattr(
+        Connection, "call", lambda own, name, *rest: routes.add(name) or call(own, name, *rest)
+    )
+    own_jobs, told = analysts_jobs(site.of("analyst"), feed, tmp_path / "own")
+    crowds += own_jobs
+    assert feed.found_in(told) == []
     assert feed.found_in(analysts_answers(site.of("analyst"), feed, crowds[0], tmp_path / "questions")) == []
 
     def search(who, folder):
@@ -158,7 +198,11 @@ def test_no_route_shows_a_lone_rider(site, tmp_path, seed, column):
         assert "station" not in json.loads((folder / crowds[0] / "result.json").read_text())["omitted_modes"]
 
     search("analyst", tmp_path / "before")
-    cluster.dataset("one").add(feed.weeks[1], drop_before="2025-03-10", yes=True)
+    cluster.dataset("one").add(**feed.stored(feed.weeks[1], drop_before="2025-03-10", yes=True))
     cluster.dataset("crowd").erase({column: [LABELS[0]]})
     cluster.dataset("chosen").delete()
-    search("viewer", tmp_path / "after")
+    cluster.dataset("crowd").drop("2025-03-04")
+    cluster.delete(crowds.pop())
+    for who in ("viewer", "analyst"):
+        search(who, tmp_path / who)
+    assert routes >= {name for name, rule in RULES.items() if rule.role != "operator"} - {HELLO}

@@ -142,3 +142,7 @@ def test_a_range_is_measured_before_it_is_spelled_out(monkeypatch):
     with pytest.raises(InputError, match="takes up to"):
         labels("t:date=2025-03-10..2125-12-31")
     assert len(calls) == 2
+
+
+def test_the_page_of_changes_says_what_its_table_leaves_out(site, job):
+    assert "Note: the table leaves out 1 of the labels of station" in page(site, f"/jobs/{job.id}/changes")

@@ -10,7 +10,7 @@ import pyarrow.csv
 import pytest
 
 from elastic_cp import InputError, Stalled
-from elastic_cp.client.remote import connection
+from elastic_cp.client.remote import connection, wire
 from tests.cli.running import ENDLESS, TAP_MODES
 from tests.gateway.relays import aside, certificate, copy, pass_on, relay
 from tests.gateway.site import Gateway, week
@@ -175,3 +175,16 @@ def test_only_the_scheme_bearer_holds_a_token(site):
     token, ask = site.tokens["viewer"], site.gateway.request
     assert ask("POST", "/v1/cluster.jobs", Authorization=f"bearer {token}").status == 200
     assert ask("GET", "/", Authorization="Basic YTpi", Cookie=f"elastic-cp-token={token}").status == 200
+
+
+def test_an_earlier_releases_gateway_is_named(site):
+    """It knows only a plain `hello`."""
+
+    def handle(head, client, behind):
+        said = "a gateway does not offer 'hello.dataset.delete'; it needs the cluster's own file and keys"
+        line = wire.line_of(wire.Event(error=wire.Failure("Forbidden", said)))
+        client.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: %d\r\n\r\n%s" % (len(line), line))
+        client.makefile("rb").read()
+
+    with relay(site.gateway, handle) as address, pytest.raises(InputError, match="of an earlier release"):
+        site.of("operator", address).dataset("taps").delete()

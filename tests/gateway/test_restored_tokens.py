@@ -1,9 +1,16 @@
 """A restore brings revoked tokens back, so none is served until the operator has confirmed the list."""
 
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from elastic_cp import Cluster
+from elastic_cp.gateway import gate
 from tests.cli.running import TAP_MODES, run
+from tests.cluster import spread_node
+from tests.cluster.machines import Machines
 from tests.cluster.test_backups import follow
 from tests.cluster.waiting import eventually
 from tests.gateway.site import Gateway, week
@@ -43,7 +50,6 @@ def test_after_a_restore_tokens_wait_for_the_operator(tmp_path, has_a_dataset):
         run("cluster", "down", path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a node that starts marks the tokens")
 def test_no_token_of_a_restored_cluster_is_served_before_a_node_has_started(tmp_path):
     path, copy = tmp_path / "cluster", tmp_path / "copy"
     try:
@@ -54,3 +60,83 @@ def test_no_token_of_a_restored_cluster_is_served_before_a_node_has_started(tmp_
         run("cluster", "down", path)
     with Gateway(copy, tmp_path) as gateway:
         assert gateway.request("POST", "/v1/hello", secret).status == 401
+
+
+def watch(gateway, secret, restore):
+    """The statuses of a token's calls, from before a restore until it is told to wait for the operator."""
+    seen = []
+
+    def waits():
+        with contextlib.suppress(OSError):  # A gateway ends its calls to connect again.
+            seen.append((answer := gateway.request("POST", "/v1/hello", secret)).status)
+            return b"token confirm" in answer.body
+
+    eventually(lambda: not waits() and seen[-1] == 401)
+    seen.clear()
+    with ThreadPoolExecutor(1) as pool:
+        restoring = pool.submit(restore)
+        eventually(lambda: waits() and restoring.done(), 120)
+    restoring.result()
+    return set(seen)
+
+
+def test_a_gateway_that_stays_up_serves_no_revoked_token_and_then_finds_the_restored_cluster(tmp_path):
+    path, copy = tmp_path / "cluster", tmp_path / "copy"
+    try:
+        with Cluster.up(path, 2) as cluster:
+            leaver, stayer = (cluster.add_token(name, "operator") for name in ("leaver", "stayer"))
+        follow(2, CLUSTER=path, COPY=copy)
+        run("token", "revoke", "leaver", "--cluster", path)
+        with Gateway(path, tmp_path) as gateway:
+            assert 200 not in watch(gateway, leaver, lambda: follow(3, CLUSTER=path, COPY=copy))
+            eventually(lambda: not any((own / "restored").exists() for own in (path / "nodes").iterdir()))
+            run("token", "confirm", "--cluster", path)
+            eventually(lambda: b'"alive": true' in gateway.request("POST", "/v1/cluster.nodes", stayer).body)
+    finally:
+        run("cluster", "down", path)
+
+
+HELD_BACK = """
+import os, runpy, time
+while os.path.exists({!r}):
+    time.sleep(0.05)
+runpy.run_module("tests.cluster.spread_node", run_name="__main__")
+"""
+
+
+def test_nor_does_one_of_real_machines_whose_ledger_starts_before_their_nodes(tmp_path):
+    def while_stopped(block):
+        for machine in machines:
+            machine.stop()
+        for machine in machines:
+            follow(block, DATA=machine.data_dir, BACKUP=tmp_path / f"{machine.name}.tgz")
+        hold.touch()
+        for machine in machines:
+            machine.start()
+        with Cluster(machines.path) as cluster:
+            cluster.wait_for_ledger(120)
+
+    def ask(secret):
+        return gateway.request("POST", "/v1/cluster.nodes", secret)
+
+    (entry := tmp_path / "entry.py").write_text(HELD_BACK.format(str(hold := tmp_path / "hold")))
+    with Machines(tmp_path, count=3, entry=[*spread_node.ENTRY[:-1], entry]) as machines:
+        with Cluster(machines.path) as cluster:
+            leaver, stayer = (cluster.add_token(name, "operator") for name in ("leaver", "stayer"))
+        while_stopped(0)
+        hold.unlink()
+        machines.wait_ready()
+        run("token", "revoke", "leaver", "--cluster", machines.path)
+        with Gateway(machines.path, tmp_path) as gateway:
+            eventually(lambda: ask(leaver).status == 401)
+            while_stopped(1)
+            time.sleep(gate.TRUSTED_S)  # No real restore is quicker.
+            assert [ask(leaver).status for _ in range(2)] == [503, 503]
+            hold.unlink()
+            eventually(lambda: b"token confirm" in ask(leaver).body)
+
+            def is_served():
+                run("token", "confirm", "--cluster", machines.path)
+                return b'"alive": true' in ask(stayer).body
+
+            eventually(is_served)

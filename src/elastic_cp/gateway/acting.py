@@ -52,7 +52,11 @@ class _ActingControl(Control):
         if not self._token.sees_labels and (dataset := named_by(spec.inputs)):
             patience_s = self._stall_timeout_s
             await self.counts.require(
-                dataset, spec.options, is_fit=not self.is_asking, stall_timeout_s=patience_s
+                dataset,
+                spec.options,
+                self._token.public,
+                is_fit=not self.is_asking,
+                stall_timeout_s=patience_s,
             )
         files = [replace(file, path=file.path.removeprefix(self._uploads)) for file in uploads]
         assert self.ticket, "a call that makes a job belongs in wire.TICKETED"
@@ -101,7 +105,8 @@ class ActingCluster(Cluster):
     def query(self, paths: list[str], options: InputOptions, *more: Any, **named: Any) -> Any:
         if not self._token.sees_labels and (dataset := named_by(tuple(paths))):
             record = self._run(self._control.registry.dataset(dataset))
-            self._run(self._control.counts.require(dataset, self._with_zone_rules(options, record)))
+            zoned = self._with_zone_rules(options, record)
+            self._run(self._control.counts.require(dataset, zoned, self._token.public))
         return super().query(paths, options, *more, **named)
 
     def rules_for(self, zone: str | None) -> ZoneRules:

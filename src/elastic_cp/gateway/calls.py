@@ -26,7 +26,7 @@ from elastic_cp.client.remote.wire import Call, Event, Failure
 from elastic_cp.errors import Busy, ElasticError, Forbidden, InputError
 from elastic_cp.gateway import rules, tickets
 from elastic_cp.gateway.audit import Audit, Unavailable, note_call
-from elastic_cp.gateway.gate import MOST_CALLS, Gate, SignedOut, Throttled
+from elastic_cp.gateway.gate import MOST_CALLS, Gate, SignedOut, Throttled, TokenReader
 from elastic_cp.gateway.headcounts import Headcounts
 from elastic_cp.gateway.session import Session
 from elastic_cp.protocol.core.dataset_states import DatasetState
@@ -67,7 +67,7 @@ class Calls:
     """`scratch` is this gateway's own folder, which goes when it ends."""
 
     def __init__(self, cluster: Cluster, audit: Audit, scratch: Path) -> None:
-        self.gate = Gate(cluster.tokens)
+        self.gate = Gate(TokenReader(cluster))
         self._cluster, self._audit, self._scratch = cluster, audit, scratch
         self._counts = Headcounts(cluster._control)
         self._threads = ThreadPoolExecutor(MOST_CALLS, "call")
@@ -146,7 +146,8 @@ class Calls:
                 while chunk := source.read(wire.CHUNK_BYTES):
                     try:
                         await self.gate.holder(secret)
-                    except ElasticError:  # A message would pass for a part of the file.
+                    except ElasticError as error:  # A message would pass for a part of the file.
+                        await self._audit.note_answer(status_of(error))
                         raise ConnectionAbortedError from None
                     await send(chunk)
 

@@ -7,10 +7,15 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from msgspec.structs import replace
+
+from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.remote import wire
 from elastic_cp.errors import ElasticError, Forbidden
 from elastic_cp.gateway.audit import Unavailable, note_token
 from elastic_cp.protocol.core.tokens import AWAITING_CONFIRMATION, RESTORED, Token, digest_of
+from elastic_cp.protocol.jobs.messages import ListNodes
+from elastic_cp.protocol.storage.messages import RESTORED as MARK
 
 REREAD_S = 1.0
 TRUSTED_S = 3.5
@@ -26,6 +31,24 @@ class SignedOut(Forbidden):
 
 class Throttled(Unavailable):
     pass
+
+
+class TokenReader:
+    """A restore brings revoked tokens back, and the ledger knows of it only once a node has started."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster, self._read_at = cluster, -math.inf
+
+    def __call__(self) -> list[Token]:
+        cluster, began = self._cluster, time.monotonic()
+        nodes = list(cluster.config.path.parent.glob("nodes/*/")) if cluster.config.is_local else []
+        is_restored = bool(nodes) and all((own / MARK).exists() for own in nodes)
+        may_have_missed_one = not nodes and began - self._read_at > TRUSTED_S
+        if may_have_missed_one and cluster._run(cluster._control.ask_leader(ListNodes())) is None:
+            raise ElasticError("no node leads")
+        began, tokens = time.monotonic(), cluster.tokens()
+        self._read_at = began
+        return [replace(own, era=RESTORED) if is_restored else own for own in tokens]
 
 
 class Gate:
@@ -50,7 +73,9 @@ class Gate:
                 while self._as_of < (time.monotonic() - TRUSTED_S if digest in self._tokens else asked_at):
                     await asyncio.shield(self._read())
         except TimeoutError:
-            raise Unavailable("the gateway gets no answer from the ledger", REREAD_S) from None
+            raise Unavailable(
+                "the gateway gets no answer from the ledger or its coordinator", REREAD_S
+            ) from None
         if token := self._tokens.get(digest):
             note_token(token)
             if token.era == RESTORED:

@@ -4,6 +4,7 @@ Rules:
 - The rows that are read must be those of `LEAST_RIDERS`. A fit's own load counts them again, for its result.
 - The rows that filters leave out must be nobody's, or a `HANDFUL` of riders'. Otherwise the same question
   without those filters would differ by their trips. That holds for each filter, each column's, and all.
+- A filter of one rare label, or of another spelling of one, is refused as a misspelled one is.
 - Whether a question is refused must not tell when a few riders travelled. So a time at which they have no
   row is refused as one at which they have.
 
@@ -13,7 +14,7 @@ Two questions that each pass can still differ by one rider. Only noise in every 
 import asyncio
 import contextlib
 import math
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Collection, Hashable, Iterator, Sequence
 from functools import partial
 from typing import Never
 
@@ -21,7 +22,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError, Stalled
+from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, Forbidden, InputError, Stalled
 from elastic_cp.gateway.rules import needs_labels
 from elastic_cp.gateway.withholding import State, without_rows
 from elastic_cp.protocol.access.control import Control
@@ -57,6 +58,7 @@ class Headcounts:
         self,
         dataset: str,
         options: InputOptions,
+        public: Collection[str],
         *,
         is_fit: bool = False,
         stall_timeout_s: float | None = None,
@@ -67,7 +69,7 @@ class Headcounts:
         async def check() -> None:
             while True:
                 try:
-                    await self._require_many(dataset, options, is_fit)
+                    await self._require_many(dataset, options, public, is_fit)
                     return await self._require_broad_filters(dataset, options)
                 except ElasticError as error:
                     if isinstance(error, InputError):
@@ -96,19 +98,38 @@ class Headcounts:
 
         return await every(map(judged, datasets))
 
-    async def _require_many(self, dataset: str, options: InputOptions, is_fit: bool) -> None:
-        """A filter that no row passes is taken for a misspelling, which the job's own refusal explains."""
+    async def _require_many(
+        self, dataset: str, options: InputOptions, public: Collection[str], is_fit: bool
+    ) -> None:
         if (riders := (await self._column(dataset))[2]) is None:
             return
         refusal = needs_labels(f"that is withheld, since {few(riders)}. It")
         if 0 < await self._riders(dataset, InputOptions()) < LEAST_RIDERS:
             raise refusal
         where = [own for own in options.where if not own.is_of_dataset]
-        if (is_fit and not where) or (count := await self._riders(dataset, options)) >= LEAST_RIDERS:
-            return
-        alone = (_at_any_time(replace(options, where=(own,))) for own in where)
-        if count or (where and all([await self._riders(dataset, own) for own in alone])):
+        for own in (own for own in where if not own.time_part and own.name.lower() not in public):
+            for label in own.due:
+                await self._require_label(dataset, options, own, label)
+        count = await self._riders(dataset, options) if where or not is_fit else math.inf
+        if count < LEAST_RIDERS and (count or where):  # The job itself says that a period has no rows.
             raise refusal
+
+    async def _require_label(self, dataset: str, options: InputOptions, own: Filter, label: str) -> None:
+        """An empty `label` stands for all of a list's."""
+        listed = Filter.packed([label], options.exact_labels) if label else own.listed
+        alone = replace(own, keeps=True, listed=listed, labels=(), is_inherited=True)
+        least, options = LEAST_RIDERS if own.keeps else HANDFUL, _at_any_time(options)
+        enough = least if len(own.due) == 1 else 1  # Several are counted together.
+        with contextlib.suppress(InputError):  # As for another spelling of a label that it has.
+            if await self._riders(dataset, replace(options, where=(alone,)), enough) >= enough:
+                return
+        await self._riders(dataset, replace(options, where=()))  # It may find fault with another option.
+        which = f"the {own.name[:100]} {label[:100]!r}" if label else "any of the listed labels"
+        raise Forbidden(
+            f"--where {own.name[:100]} is withheld, since no row has {which}, or that "
+            f"{'has' if own.keeps else 'leaves out'} fewer than {least} riders. Check its spelling, omit it, "
+            "or use a token that was made with --private-labels"
+        )
 
     async def _require_broad_filters(self, dataset: str, options: InputOptions) -> None:
         for own, beside in _contexts(options):

@@ -17,6 +17,7 @@ from urllib.parse import quote
 from aiohttp import web
 from msgspec.structs import replace
 
+from elastic_cp.client import notes
 from elastic_cp.client.api import changes as changes_api
 from elastic_cp.client.api.datasets import DatasetFacts
 from elastic_cp.client.filters import conditions
@@ -174,7 +175,9 @@ class Pages:
                 "choices": choices,
                 "by": request.query.get("by", choices[0]),
                 "rows": [],
+                "notes": (told := list[str]()),
             }
+            notes.listener.set(lambda text, _: told.append(session.told(text)))
             try:
                 table = changes(shown["by"])
             except InputError as error:

@@ -1,5 +1,6 @@
 """The HTTP server of `serve`, and of `dashboard`, which has only its status page and its metrics."""
 
+import asyncio
 import contextlib
 import hmac
 import ipaddress
@@ -7,7 +8,7 @@ import os
 import socket
 import ssl
 import warnings
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -18,10 +19,12 @@ from elastic_cp.client.api.cluster import Cluster
 from elastic_cp.client.monitor.dashboard import Snapshots
 from elastic_cp.client.remote import wire
 from elastic_cp.client.scratch import working_folder
+from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig
-from elastic_cp.errors import InputError
+from elastic_cp.errors import ElasticError, InputError
 from elastic_cp.gateway import calls, pages
 from elastic_cp.gateway.audit import Audit, Unavailable
+from elastic_cp.protocol.core.tasks import beside
 from elastic_cp.resources import work_folder
 
 _HEADERS = {
@@ -104,26 +107,26 @@ def serve(cluster: Path, place: Place, audit: Path | None, announce: Callable[[s
     except Unavailable as error:
         raise InputError(f"{record.path}: {error}; name another file with --audit") from None
     warnings.simplefilter("ignore")  # Those of libraries may quote the input.
-    with Cluster(cluster, on_stall=calls.tell_stall) as connected, working_folder(work_folder()) as scratch:
+    with working_folder(work_folder()) as scratch:
         lines = "gateway: {}", f"audit:   {record.path}"
-        _run(gateway(connected, record, scratch), connected.config, place, lines, announce)
+        _serve(cluster, lambda connected: gateway(connected, record, scratch), place, lines, announce)
 
 
 def serve_dashboard(cluster: Path, place: Place, announce: Callable[[str], None]) -> None:
-    with Cluster(cluster) as connected:
-        page = f"page:    {{}}/?token={token_for(connected.config)}"
-        lines = page, "metrics: {}/metrics, with that token as a bearer token"
-        _run(dashboard(connected), connected.config, place, lines, announce)
+    page = f"page:    {{}}/?token={token_for(ClusterConfig.load(cluster))}"
+    lines = page, "metrics: {}/metrics, with that token as a bearer token"
+    _serve(cluster, dashboard, place, lines, announce)
 
 
-def _run(
-    app: web.Application,
-    config: ClusterConfig,
+def _serve(
+    cluster: Path,
+    make: Callable[[Cluster], web.Application],
     place: Place,
     lines: tuple[str, ...],
     announce: Callable[[str], None],
 ) -> None:
     """The `lines` are announced with the address in place of `{}`."""
+    config = ClusterConfig.load(cluster)
     listen, port, certificate = place
     try:
         family, _, _, _, address = socket.getaddrinfo(listen, port, type=socket.SOCK_STREAM)[0]
@@ -134,10 +137,49 @@ def _run(
     host = f"[{listen}]" if ":" in listen else listen
     for line in lines:
         announce(line.replace("{}", f"{'https' if tls else 'http'}://{host}:{listener.getsockname()[1]}"))
+    is_due = True
     with contextlib.closing(listener):
-        web.run_app(
-            app, sock=listener, ssl_context=tls, access_log=None, print=None, backlog=1024, shutdown_timeout=1
-        )
+        while is_due:
+            with Cluster(cluster, on_stall=calls.tell_stall) as connected:
+                is_due = _run(listener, tls, make(connected), connected.config)
+
+
+def _run(
+    listener: socket.socket, tls: ssl.SSLContext | None, app: web.Application, config: ClusterConfig
+) -> bool:
+    """Returns whether it has ended because another local cluster runs in the place of its own."""
+    is_replaced = False
+
+    def end() -> None:
+        raise web.GracefulExit
+
+    async def watch() -> None:
+        nonlocal is_replaced
+        while config.is_local and not is_replaced:
+            await asyncio.sleep(wire.HEARTBEAT_S)
+            with contextlib.suppress(ElasticError, OSError):  # A restore is under way.
+                if is_replaced := await asyncio.to_thread(_is_replaced, config):
+                    asyncio.get_running_loop().call_soon(end)
+
+    async def watching(_: web.Application) -> AsyncIterator[None]:
+        with beside(watch()):
+            yield
+
+    app.cleanup_ctx.append(watching)
+    web.run_app(
+        app,
+        sock=listener.dup(),
+        ssl_context=tls,
+        access_log=None,
+        print=None,
+        backlog=1024,
+        shutdown_timeout=1,
+    )
+    return is_replaced
+
+
+def _is_replaced(config: ClusterConfig) -> bool:
+    return ClusterConfig.load(config.path).key != config.key and bool(local.running(config.path))
 
 
 def tls_for(config: ClusterConfig, certificate: Path | None, on_loopback: bool) -> ssl.SSLContext | None:

@@ -17,6 +17,7 @@ from elastic_cp.client.results.readings import for_sharing, with_reading_compare
 from elastic_cp.client.results.sum_files import unwritten_sums
 from elastic_cp.client.results.summary import FORMAT, DatasetVersion, Summary
 from elastic_cp.protocol.access.control import Control
+from elastic_cp.protocol.access.erased_filter import later_pruner, others
 from elastic_cp.protocol.access.export_files import basis_of
 from elastic_cp.protocol.access.file_download import warm_rows
 from elastic_cp.protocol.access.label_files import with_lists
@@ -101,6 +102,8 @@ async def _described(
     summary, judged = await with_label_facts(summary, control, record, patience)
     whole = with_reading_compared(summary)
     sums = await fetched_sums(control, record, whole, patience)
+    if (pruner := await later_pruner(control, record)) and EARLIER in sums:
+        sums[EARLIER] = sums[EARLIER].lacking(pruner.are_erased)
     summary, long = for_sharing(whole, omit) if omit else whole, whole.modes[whole.slice_mode]
     files = await asyncio.to_thread(files_of_sums, sums, whole, summary)
     if record.warm_start:
@@ -109,7 +112,7 @@ async def _described(
         rows = await warm_rows(control, record, patience) if kept else {}
         rows = {mode: own for mode, own in rows.items() if mode in kept and not own.is_sample}
         summary = with_earlier_labels(summary, rows, judged)
-        files |= await asyncio.to_thread(previous_files, record, rows)
+        files |= await asyncio.to_thread(previous_files, record, others(pruner, rows) if pruner else rows)
     compares_long = any(long in own.labels for own in sums.values()) or bool(summary.made_from(long)[1])
     assert record.layout
     read = await asyncio.to_thread(_for_a_comparison, files) if record.layout.has_earlier_weeks else {}

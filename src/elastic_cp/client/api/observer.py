@@ -13,13 +13,13 @@ from elastic_cp.client.options import Location
 from elastic_cp.client.status import Node, Status, too_few_machines
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.processes.run_queue import ask_kernel
-from elastic_cp.errors import require_local, require_whole_package
+from elastic_cp.errors import ElasticError, require_local, require_whole_package
 from elastic_cp.protocol.access import datasets
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.dataset_states import DatasetState
 from elastic_cp.protocol.core.ports import Network
 from elastic_cp.protocol.core.records import Timing
-from elastic_cp.protocol.core.registry import OnStall
+from elastic_cp.protocol.core.registry import EARLIER_RELEASE, FORMAT, LEASE_KEY, OnStall
 from elastic_cp.protocol.core.tasks import both
 
 
@@ -99,6 +99,10 @@ class Observer:
 
     async def _nodes(self) -> list[Node]:
         control, listed = self._control, await self._control.nodes()
+        if not any(node.alive for node in listed):  # Those of another release answer no probe.
+            lease = await control.ledger_registry.entry(LEASE_KEY)
+            if lease and lease.value[0] != FORMAT:
+                raise ElasticError(EARLIER_RELEASE)
         if any(node.drained for node in listed):
             from elastic_cp.cluster.drained_hosts import with_ledger  # It imports the ledger's tools.
 

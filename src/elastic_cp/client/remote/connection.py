@@ -211,6 +211,8 @@ def _next_event(url: str, answer: link.Answer) -> Event:
         ) from None
     if event.error and answer.status in _TRY_AGAIN:
         raise _CutOff(event.error.message, event.error.retry_after_s)
+    if event.error and event.error.message.startswith(f"a gateway does not offer '{wire.HELLO}."):
+        raise InputError(f"{url} is of an earlier release; have it upgraded, or use that release's client")
     if event.error:
         raise event.error.error()
     return event

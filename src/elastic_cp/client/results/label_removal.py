@@ -6,8 +6,11 @@ import re
 import secrets
 import shutil
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
+from itertools import compress
 from pathlib import Path
+from urllib.parse import unquote
 
 import msgspec
 import numpy as np
@@ -36,6 +39,7 @@ from elastic_cp.tensor.labelling import marks
 from elastic_cp.tensor.labelling.forms import as_hex_digits, canonical, columns_in, loosest
 from elastic_cp.tensor.labelling.spellings import trimmed
 from elastic_cp.tensor.source import Mode
+from elastic_cp.tensor.stored import erased_names
 from elastic_cp.tensor.stored.erasures import as_stored
 
 _QUOTED = re.compile(r"""(?=(?<!\w)((['"])(?:\\.|(?!\2)[^\\])*\2))""")
@@ -209,14 +213,21 @@ class Erasure:
         shape = [
             size - self.held.get(mode, 0) for mode, size in zip(summary.modes, summary.shape, strict=True)
         ]
-        summary = replace(summary, options=options, events=list(map(self._event_without, summary.events)))
-        inputs = [
-            replace(own, path=path_labels.changed(own.path, self._star_if_listed)) for own in summary.inputs
-        ]
-        summary = replace(summary, inputs=inputs).with_labels(
+        paths = [path_labels.changed(own.path, self._star_if_listed) for own in summary.inputs]
+        starred = self._starring(paths)
+        inputs = [replace(own, path=starred(path)) for own, path in zip(summary.inputs, paths, strict=True)]
+        events = [self._event_without(replace(own, text=starred(own.text))) for own in summary.events]
+        summary = replace(summary, options=options, events=events, inputs=inputs).with_labels(
             lambda mode, own: (~self._are_listed(mode, text_array(own))).tolist()
         )
         return replace(summary, shape=shape, erased_labels=summary.erased_labels | erased)
+
+    def _starring(self, paths: Sequence[str]) -> Callable[[str], str]:
+        """A file or a folder may be named for a rider."""
+        runs = [*{run for name in erased_names.names_in(paths) for run in erased_names.ids_in(name)}]
+        texts = text_array([unquote(run, errors="backslashreplace") for run in runs])
+        found = {run for name in self._lists for run in compress(runs, self._are_listed(name, texts))}
+        return partial(erased_names.replaced, runs=found, by=lambda _: "*") if found else str
 
     def _star_if_listed(self, column: str, label: str) -> str | None:
         """A folder may call the column by another name."""

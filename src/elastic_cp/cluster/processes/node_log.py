@@ -7,6 +7,7 @@ no erasure reaches a log. So an exception shows with its type and its stack, but
 import contextlib
 import logging
 import logging.handlers
+import os
 import queue
 import threading
 import traceback
@@ -66,6 +67,13 @@ def _without_text(error: BaseException, seen: set[int]) -> list[str]:
 
 
 def log_to(path: Path) -> None:
+    """A log without the mark is an earlier release's, which may quote the input."""
+    if not (mark := path.with_name(f".{path.name}-bare")).exists():
+        with contextlib.suppress(OSError):
+            for own in (path, Path(f"{path}.1")):
+                if own.exists():
+                    os.truncate(own, 0)  # A full disk may have no room for a new file.
+            mark.touch()
     file = logging.handlers.RotatingFileHandler(
         path, maxBytes=LOG_BYTES, backupCount=1, encoding="utf-8", errors="backslashreplace"
     )

@@ -87,17 +87,18 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
                 guard_running_loop()
                 assert host.pools is not None
                 trimming = keep_within(me.memory_bytes, host.pools.are_in_use)
-                await every([node.run(), watch_mounts(host), trimming, _note_restore(me, ledger)])
+                await every([_run_once_noted(node, me, ledger), watch_mounts(host), trimming])
 
     uvloop.run(main())
 
 
-async def _note_restore(me: Member, ledger: Ledger) -> None:
-    """The manual's scripts leave this mark. Those of datasets come too late, and there may be none."""
+async def _run_once_noted(node: Program, me: Member, ledger: Ledger) -> None:
+    """A restore leaves this mark. A gateway takes a leader for the sign that the tokens have been marked."""
     if (mark := Path(me.data_dir, RESTORED)).exists():
         await Registry(ledger).restore_tokens()
         with contextlib.suppress(OSError):
             mark.rmdir()
+    await node.run()
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:

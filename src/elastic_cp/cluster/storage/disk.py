@@ -4,7 +4,7 @@ lock        held while a node runs here; contains its Member
 files/      what the protocol stores, with its `write_log.py`; not made while the recorded folder is missing
 scratch/    files that are being written; emptied at each start, but for the room for erasures
 bookmark/   on a real machine: see `bookmarks.py`
-node.log
+node.log    with a mark: see `node_log.py`
 disk.json   on a real machine: see `disk_ids.py`
 owner.json  in a machine's first node: the cluster that it belongs to
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.core.ports import Unreachable
-from elastic_cp.protocol.core.records import Spec
+from elastic_cp.protocol.core.records import JobRecord, Spec
 from elastic_cp.protocol.core.traces import SIFTED_NOTE
 from elastic_cp.tensor.days.calendar import day_of
 from elastic_cp.tensor.factor_files import EarlierRows
@@ -28,7 +28,6 @@ async def without_erased(
     control: Control, dataset: DatasetRecord, spec: Spec, rows: Mapping[str, EarlierRows], sums: Sums | None
 ) -> tuple[Spec, Mapping[str, EarlierRows], Sums | None]:
     """`rows` and `sums` are a warm start's. If erasures are out of reach, `dataset show` lists the job."""
-    assert dataset.schema
     options = spec.options
     if not (rows or options.unknown or options.lookup or any(own.labels for own in options.where)):
         return spec, rows, sums
@@ -38,27 +37,44 @@ async def without_erased(
             spec = replace(spec, notes=spec.notes | {LET_GO_NOTE: _LET_GO})
         own = beside_dataset(dataset.name, given, first_day)
         spec = replace(spec, options=replace(spec.options, unknown=own))
-    version = dataset.version
-    if dataset.erased_in and dataset.notes:
-        from elastic_cp.protocol.access.windows import read_whole
-        from elastic_cp.protocol.changes.notes import Notes
-        from elastic_cp.protocol.changes.removal.receipts import joined
-
-        erased: dict[str, bytes] = {}
-        for file in filter(None, [dataset.notes, dataset.addendum]):
-            try:
-                erased = joined(erased, (await read_whole(control, file, Notes)).erased)
-            except Unreachable:
-                version = 0
-        pruner = Pruner(dataset.schema, dataset.options, erased, dataset.salt)
+    pruner, version = await pruner_of(control, dataset)
+    if pruner:
         spec = replace(spec, options=pruner.pruned(spec.options))
-        rows = {mode: _others(pruner, mode, own) for mode, own in rows.items()}
-        sums = sums and sums.lacking(pruner.are_erased)
+        rows, sums = others(pruner, rows), sums and sums.lacking(pruner.are_erased)
     return replace(spec, notes=spec.notes | {SIFTED_NOTE: str(version)}), rows, sums
 
 
-def _others(pruner: Pruner, mode: str, own: EarlierRows) -> EarlierRows:
-    if not (is_erased := pruner.are_erased(mode, own.labels)).any():
-        return own
-    kept = np.flatnonzero(~is_erased)
-    return EarlierRows(own.labels.take(kept), own.rows[kept], own.is_sample)
+async def pruner_of(control: Control, dataset: DatasetRecord | None) -> tuple[Pruner | None, int]:
+    """With the version whose erasures it knows."""
+    if not (dataset and dataset.schema and dataset.erased_in and dataset.notes):
+        return None, dataset.version if dataset else 0
+    from elastic_cp.protocol.access.windows import read_whole
+    from elastic_cp.protocol.changes.notes import Notes
+    from elastic_cp.protocol.changes.removal.receipts import joined
+
+    erased, version = dict[str, bytes](), dataset.version
+    for file in filter(None, [dataset.notes, dataset.addendum]):
+        try:
+            erased = joined(erased, (await read_whole(control, file, Notes)).erased)
+        except Unreachable:
+            version = 0
+    return Pruner(dataset.schema, dataset.options, erased, dataset.salt), version
+
+
+async def later_pruner(control: Control, record: JobRecord) -> Pruner | None:
+    """For the export of a warm start that was sent before an erasure, and has run after it."""
+    if not (record.spec and record.warm_start and record.layout and (read := record.layout.dataset)):
+        return None
+    sifted = int(record.spec.notes.get(SIFTED_NOTE, 0))
+    dataset = await control.registry.dataset(read.name) if sifted < read.version else None
+    return (await pruner_of(control, dataset))[0] if dataset and sifted < dataset.erased_in else None
+
+
+def others(pruner: Pruner, rows: Mapping[str, EarlierRows]) -> dict[str, EarlierRows]:
+    kept = {mode: np.flatnonzero(~pruner.are_erased(mode, own.labels)) for mode, own in rows.items()}
+    return {
+        mode: own
+        if len(kept[mode]) == len(own.rows)
+        else EarlierRows(own.labels.take(kept[mode]), own.rows[kept[mode]], own.is_sample)
+        for mode, own in rows.items()
+    }

@@ -15,10 +15,11 @@ from elastic_cp.tensor.source import InputFile
 
 Known = tuple[str, ...]
 
-_COUNTERS = "year|month|week|day|date|dt|night|hour|part|table|file|shard|chunk|batch|feed"
+_COUNTERS = "year|month|week|day|date|dt|night|hour|part|table"
+"""They say what a number counts: time, or the pieces into which a writer has cut one table."""
 _WORDS = (
     f"{_COUNTERS}|years|months|weeks|days|monthly|weekly|daily|taps|trips|journeys|rides|counts|entries|"
-    "tensor|data|input|raw|lake|archive|export|late|corrections|new|old|all|snappy"
+    "file|feed|tensor|data|input|raw|lake|archive|export|late|corrections|new|old|all|snappy"
 )
 _FORMATS = "parquet|parq|pq|csv|tsv|tns|sptensor|txt|dat"
 _ENDING = rf"(?:\.(?:{_FORMATS}))?(?:\.(?:gz|bz2|zst))?"

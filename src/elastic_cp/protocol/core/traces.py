@@ -51,7 +51,9 @@ def to_delete(dataset: DatasetRecord, jobs: Collection[JobRecord]) -> list[JobRe
         return _oldest_held(job, spec, read.version if read else dataset.erased_in) < dataset.erased_in
 
     changes = _before_the_erasure(dataset, jobs)
-    refused = {job.id for job in changes if job.quotes or job.is_added or (job.bad_input and not job.is_bare)}
+    refused = {job.id for job in changes if job.is_added or (job.bad_input and not job.is_bare)}
+    # The files of a later add still have the rider's rows, which its refusal may quote.
+    refused.update(job.id for job in changes_of(dataset.name, jobs) if job.quotes and dataset.erased_in)
     return [
         job
         for job in jobs

@@ -13,6 +13,7 @@ import hashlib
 import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
+from functools import partial
 from urllib.parse import unquote
 
 import numpy as np
@@ -28,6 +29,8 @@ _STAND_IN = re.compile(rf"(?s)\A.* \d{{9}} (?=.*{DIGEST.pattern})")
 _NAME = re.compile("[^/]*/|[^/]+")
 _PATH = re.compile(r"(?<!\S)\S*/\S*")
 _WORD = re.compile(r"[^\W_]+")
+_GLUED = r"(?<=[^\W\d_])(?=\d)"
+"""Where a number follows letters, as in `card700021`."""
 _COUNTER = re.compile(r"0*\d{1,4}|(19|20)\d\d(0[1-9]|1[0-2])([0-2]\d|3[01])?")
 
 
@@ -46,11 +49,17 @@ def hider(names: Collection[str], erased: Mapping[str, bytes], salt: bytes) -> C
             if not _COUNTER.fullmatch(run) or unquote(name).lower() == f"{column.lower()}={run}":
                 found[name].add(run)
 
-    def hidden(name: str) -> str:
-        runs = "|".join(map(re.escape, sorted(found[name], key=len, reverse=True)))
-        return re.sub(rf"(?<![^\W_])({runs})(?![^\W_])", lambda own: _digest(own[0], salt), name)
+    return lambda name: replaced(name, found[name], partial(_digest, salt=salt)) if name in found else name
 
-    return lambda name: hidden(name) if name in found else name
+
+def ids_in(name: str) -> set[str]:
+    """Its runs of words that may be a label, whatever their column."""
+    return {run for run in _runs(name) if not _COUNTER.fullmatch(run)}
+
+
+def replaced(text: str, runs: Collection[str], by: Callable[[str], str]) -> str:
+    choice = "|".join(map(re.escape, sorted(runs, key=len, reverse=True)))
+    return re.sub(rf"(?:(?<![^\W_])|{_GLUED})({choice})(?![^\W_])", lambda own: by(own[0]), text)
 
 
 def hidden_in(message: str, erased: Mapping[str, bytes], salt: bytes) -> str:
@@ -102,7 +111,7 @@ def _runs(name: str) -> set[str]:
     """Its words, alone and with those that follow; and what a folder gives its column."""
     words = [own.span() for own in _WORD.finditer(name)]
     runs = {name[start:end] for at, (start, _) in enumerate(words) for _, end in words[at:]}
-    return runs | {name, name.partition("=")[2]} - {""}
+    return runs | {name, name.partition("=")[2], *re.findall(rf"{_GLUED}\d+(?![^\W_])", name)} - {""}
 
 
 def _digest(run: str, salt: bytes) -> str:

@@ -1,9 +1,9 @@
-"""An open bug: what a release logged outlasts an erasure."""
+"""What an earlier release has logged, and what this one says to its nodes."""
 
 import pandas as pd
 import pytest
 
-from elastic_cp import Cluster
+from elastic_cp import Cluster, ElasticError
 from tests.cli.running import run
 from tests.cli.searching import places_of
 from tests.cluster.waiting import eventually
@@ -11,7 +11,6 @@ from tests.cluster.waiting import eventually
 RIDER = "RIDER-7-Q"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="erased-riders-leave-traces")
 @pytest.mark.parametrize("release", ["e85b66e"], indirect=True)
 def test_a_complete_erasure_leaves_no_label_in_the_logs_of_a_release(release, tmp_path):
     rows = {"card": [f"RIDER-{number}-Q" for number in range(60)], "station": ["Zoo", "Mill"] * 30}
@@ -32,3 +31,14 @@ def test_a_complete_erasure_leaves_no_label_in_the_logs_of_a_release(release, tm
             pytest.fail(f"the label is left: {places}")
     finally:
         run("cluster", "down", folder)
+
+
+@pytest.mark.parametrize("release", ["94699a4e"], indirect=True)
+def test_a_releases_running_nodes_are_not_called_down(release, tmp_path):
+    release.run("cluster", "up", folder := tmp_path / "cluster", "--nodes", 2)
+    try:
+        eventually(lambda: "coordinator" in release.run("status", "--cluster", folder).split())
+        with Cluster(folder) as cluster, pytest.raises(ElasticError, match="an earlier release led"):
+            cluster.nodes()
+    finally:
+        release.run("cluster", "down", folder)
