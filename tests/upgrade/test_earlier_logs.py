@@ -39,6 +39,6 @@ def test_a_releases_running_nodes_are_not_called_down(release, tmp_path):
     try:
         eventually(lambda: "coordinator" in release.run("status", "--cluster", folder).split())
         with Cluster(folder) as cluster, pytest.raises(ElasticError, match="an earlier release led"):
-            cluster.nodes()
+            cluster.survey()
     finally:
         release.run("cluster", "down", folder)

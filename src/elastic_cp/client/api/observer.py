@@ -87,6 +87,10 @@ class Observer:
 
     async def _survey(self) -> tuple[list[Node], list[Status], list[str]]:
         nodes, (found, notes) = await both(self._nodes(), self._overview())
+        if not any(node.alive for node in nodes):  # Those of another release answer no probe.
+            lease = await self._control.ledger_registry.entry(LEASE_KEY)
+            if lease and lease.value[0] != FORMAT:
+                raise ElasticError(EARLIER_RELEASE)
         return nodes, found, [*too_few_machines(nodes), *notes]
 
     async def _overview(self) -> tuple[list[Status], list[str]]:
@@ -99,10 +103,6 @@ class Observer:
 
     async def _nodes(self) -> list[Node]:
         control, listed = self._control, await self._control.nodes()
-        if not any(node.alive for node in listed):  # Those of another release answer no probe.
-            lease = await control.ledger_registry.entry(LEASE_KEY)
-            if lease and lease.value[0] != FORMAT:
-                raise ElasticError(EARLIER_RELEASE)
         if any(node.drained for node in listed):
             from elastic_cp.cluster.drained_hosts import with_ledger  # It imports the ledger's tools.
 

@@ -68,10 +68,10 @@ def _without_text(error: BaseException, seen: set[int]) -> list[str]:
 
 def log_to(path: Path) -> None:
     """A log without the mark is an earlier release's, which may quote the input."""
-    if not (mark := path.with_name(f".{path.name}-bare")).exists():
+    if not (mark := Path(f"{path}-bare")).exists():
         with contextlib.suppress(OSError):
-            for own in (path, Path(f"{path}.1")):
-                if own.exists():
+            for own in (path, f"{path}.1"):
+                if os.path.isfile(own):
                     os.truncate(own, 0)  # A full disk may have no room for a new file.
             mark.touch()
     file = logging.handlers.RotatingFileHandler(
