@@ -16,7 +16,7 @@ import pandas as pd
 
 from elastic_cp.model.losses import loss_of
 from elastic_cp.model.prediction import general, held_out
-from elastic_cp.model.prediction.interval import interval, unbeaten
+from elastic_cp.model.prediction.interval import interval, likeliest, unbeaten
 from elastic_cp.model.problem import Settings, is_sparse
 from elastic_cp.model.scoring.baseline import baseline
 from tests.model.inprocess import Job
@@ -98,7 +98,7 @@ def report(tables):
             if ends:
                 beyond = max(ends[0] - truths[rank], truths[rank] - ends[1])
                 figures.append((kind, name, beyond <= 1e-6, ends[1] - ends[0], beyond))
-        lost = max(truths.values()) - truths[tied[0]]
+        lost = max(truths.values()) - truths[likeliest({rank: ranks[rank][1] for rank in tied})]
         choices.append((kind, len(tied) == 1, lost, lost > 0.02))
     figures = pd.DataFrame(figures, columns=["kind", "loss", "holds", "width", "beyond"]).assign(all="all")
     for by in ("kind", "loss", "all"):

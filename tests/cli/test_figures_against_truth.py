@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from elastic_cp import Result, fit
+from elastic_cp.model.prediction.interval import likeliest
 from tests.cli.running import run
 from tests.cli.travellers import text_of
 from tests.model.planted import full
@@ -23,14 +24,20 @@ def test_a_small_dense_table_at_twice_its_rank_has_a_wide_interval(cluster, loss
     assert high - low > 0.04 and low <= max(true_fit(result, loss, seen, *unseen), -1) <= high
 
 
-def test_ranks_that_cannot_be_told_apart_are_said_to_be_and_the_smaller_is_kept(cluster, tmp_path):
+def test_ranks_that_cannot_be_told_apart_are_said_to_be_and_the_likelier_is_kept(cluster, tmp_path):
     seen, _ = draws(np.random.default_rng(22), "gaussian", (30, 10, 8), 1.0)
     path, out = tmp_path / "table.tns", tmp_path / "out"
     np.savetxt(path, np.column_stack([np.argwhere(seen) + 1, seen.ravel()]), "%d %d %d %.6f")
     options = ("--loss", "gaussian", "--rank", "3,4", "--cluster", cluster.config.path)
     assert "cannot tell which of ranks 3 and 4" in run("fit", path, "--out", out, *options).stdout
     assert Result(out).summary.best_ranks == [3, 4]
-    assert all(words in text_of(Result(out)) for words in ("Rank 3, shown here", "Cannot tell which"))
+    kept = likeliest({each.rank: each.predictive_interval for each in Result(out).summary.ranks})
+    assert all(words in text_of(Result(out)) for words in (f"Rank {kept}, shown here", "Cannot tell which"))
+
+
+def test_a_rank_that_fits_noise_is_not_kept(cluster):
+    seen, _ = draws(np.random.default_rng(22), "gaussian", (30, 10, 8), 1.0)
+    assert fitted(cluster, seen, [3, 24], loss="gaussian").rank == 3
 
 
 def test_odds_that_run_away_spoil_neither_the_prediction_nor_its_figure(cluster):

@@ -106,7 +106,7 @@ def test_a_faint_table_has_no_wrong_figure(rank):
     """The fits run on a counted clock, and one wrong figure of the four is enough."""
     for seed in (3, 2, 1, 206):
         given, truth = figure_and_truth_of_a_ill_conditioned_table(seed, rank)
-        assert given[0] <= truth <= given[1]
+        assert given[0] <= truth <= given[1] <= given[0] + 0.1
 
 
 @pytest.mark.parametrize("counts_rows", [False, True])
@@ -118,7 +118,7 @@ def test_a_table_of_large_counts_has_a_close_figure_whether_it_comes_as_rows_or_
 def test_counted_rows_have_no_wrong_figure_at_too_high_a_rank():
     for seed in (1, 2):
         given, truth = figure_and_truth_of_a_ill_conditioned_table(seed, 12, 5, counts_rows=True)
-        assert given[0] <= truth <= given[1]
+        assert given[0] <= truth <= given[1] <= given[0] + 0.15
 
 
 def test_a_log_link_is_not_blamed_for_slices_of_unlike_sizes():

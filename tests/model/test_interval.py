@@ -8,7 +8,7 @@ import pytest
 from elastic_cp.model.exchange import Baseline
 from elastic_cp.model.prediction import holdout_split
 from elastic_cp.model.prediction.estimate import Estimate
-from elastic_cp.model.prediction.interval import HeldOut, interval, unbeaten
+from elastic_cp.model.prediction.interval import HeldOut, interval, likeliest, unbeaten
 from tests.model.planted import partitioned
 
 BOUNDS, LOSS = Baseline(100.0, 0.0), 60.0
@@ -82,7 +82,21 @@ def kept(*measured):
     for place, (fit, gain, doubt) in enumerate(measured):
         terms = [HeldOut((Estimate(gain, 0.02**2, doubt=doubt),), fit=fit)]
         ranks[place] = fit, interval(BOUNDS, 100 * (1 - fit), terms)
-    return unbeaten(ranks)[0]
+    return likeliest({place: ranks[place][1] for place in unbeaten(ranks)})
+
+
+@pytest.mark.parametrize(
+    ("tied", "rank"),
+    [
+        ({3: (0.034, 0.066), 6: (0.063, 0.112)}, 6),
+        ({6: (0.305, 0.345), 3: (0.30, 0.34)}, 3),
+        ({3: (0.34, 0.90), 16: (0.41, 1.0)}, 3),
+        ({3: None, 6: (0.30, 0.34)}, 3),
+        ({3: (0.30, 0.34), 6: (0.32, 0.36), 12: None}, 3),
+    ],
+)
+def test_of_tied_ranks_the_one_that_likely_predicts_best_is_kept(tied, rank):
+    assert likeliest(tied) == rank
 
 
 def test_a_rank_that_fits_outliers_is_not_kept():

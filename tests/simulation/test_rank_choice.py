@@ -26,6 +26,7 @@ def estimated(monkeypatch, lower, higher):
         pytest.param((0.30, 0.005), (0.56, 0.005), [HIGHER], id="clearly better"),
         pytest.param((0.56, 0.005), (0.30, 0.005), [LOWER], id="clearly worse"),
         pytest.param((0.297, 0.019), (0.351, 0.057), [LOWER, HIGHER], id="better by about its error"),
+        pytest.param((0.30, 0.019), (0.42, 0.019), [HIGHER, LOWER], id="likely better"),
         pytest.param((0.30, 0.019), (0.29, 0.2), [LOWER, HIGHER], id="worse by less than its error"),
     ],
 )
@@ -34,8 +35,11 @@ def test_a_rank_wins_only_if_the_intervals_are_apart(monkeypatch, lower, higher,
 
     async def story(world):
         record = await finished(world, await users.submit(world, ranks=2))
-        assert (await users.export(world, record.id)).manifest.rank == best[0] and record.best_ranks == best
-        assert any("cannot tell" in event.text for event in record.events) == (len(best) > 1)
+        assert (await users.export(world, record.id)).manifest.rank == best[
+            0
+        ] and record.best_ranks == sorted(best)
+        said = [event.text for event in record.events if "cannot tell" in event.text]
+        assert said == [f"rank {best[0]} is kept; cannot tell it from rank {rank}" for rank in best[1:]]
 
     play(story, World(0))
 

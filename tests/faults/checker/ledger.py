@@ -88,18 +88,24 @@ def _check_against_best(commit, saved, findings):
         has_converged = all(each["outcome"] == "converged" for each in finals)
         findings.require(
             {each["rank"] for each in finals} == {each["rank"] for each in saved}
-            and latest["rank"] == _smallest_unbeaten(finals)
+            and latest["rank"] == _likeliest_unbeaten(finals)
             and has_converged == (commit["state"] == "converged"),
             "a job ends as its ranks did, on the one that predicts best",
             _named(commit),
         )
 
 
-def _smallest_unbeaten(finals):
+def _likeliest_unbeaten(finals):
     """A rank without an interval beats none, and may predict as well as it fits."""
     lows = [each["predictive_interval"][0] for each in finals if each["predictive_interval"]]
     highs = {each["rank"]: (each["predictive_interval"] or [each["fit"]])[-1] for each in finals}
-    return min((rank for rank, high in highs.items() if all(high >= low for low in lows)), default=None)
+    tied = {
+        e["rank"]: e["predictive_interval"] for e in finals if all(highs[e["rank"]] >= low for low in lows)
+    }
+    if not all(tied.values()):
+        return min(tied)
+    bars = [low + (high - low) / 4 for low, high in tied.values()]
+    return min((rank for rank, ends in tied.items() if sum(ends) / 2 >= max(bars)), default=None)
 
 
 def _named(event):

@@ -348,7 +348,9 @@ class RecordChecker:
                 truth = counting.predictive_fit(record.spec.settings.seed, rank)
                 if not lows[-1] <= truth <= highs[rank]:
                     self._complain(f"P4: the interval of rank {rank} lacks its predictive fit of {truth}")
-        best = min(rank for rank in finals if all(highs[rank] >= low for low in lows))
+        tied = {r: finals[r].predictive_interval for r in finals if all(highs[r] >= low for low in lows)}
+        bars = [low + (high - low) / 4 for low, high in tied.values()] if all(tied.values()) else []
+        best = min(rank for rank, ends in tied.items() if all(sum(ends) / 2 >= bar for bar in bars))
         if last.shards.path != finals[best].shards.path:
             self._complain(f"P4: the job ends on rank {last.rank}, not on the final version of rank {best}")
         if record.state == "converged" and any(each.outcome != "converged" for each in finals.values()):

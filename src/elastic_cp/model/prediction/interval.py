@@ -73,3 +73,15 @@ def unbeaten(ranks: Mapping[int, tuple[float, Interval | None]]) -> list[int]:
     """
     bar = max((ends[0] for _, ends in ranks.values() if ends), default=-np.inf)
     return sorted(rank for rank, (fit, ends) in ranks.items() if (ends[1] if ends else fit) >= bar)
+
+
+def likeliest(tied: Mapping[int, Interval | None]) -> int:
+    """Of unbeaten ranks, the smallest whose middle reaches a quarter of the way up every other's interval.
+
+    The best middle itself is often that of a rank that fits outliers, and so has a wide interval.
+    """
+    known = {rank: ends for rank, ends in tied.items() if ends}
+    if len(known) < len(tied):
+        return min(tied)
+    bar = max(low + (high - low) / 4 for low, high in known.values())
+    return min(rank for rank, ends in known.items() if sum(ends) / 2 >= bar)

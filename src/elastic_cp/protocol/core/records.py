@@ -7,7 +7,7 @@ import msgspec
 
 from elastic_cp import objects
 from elastic_cp.model.exchange import Baseline, Score
-from elastic_cp.model.prediction.interval import Interval, unbeaten
+from elastic_cp.model.prediction.interval import Interval, likeliest, unbeaten
 from elastic_cp.model.problem import Problem, Settings
 from elastic_cp.model.search.earlier import Earlier
 from elastic_cp.model.search.tournament import Standings
@@ -511,7 +511,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         finals = self.finals
         if waiting := [rank for rank in self.ranks if rank not in finals]:
             return waiting[0]
-        return self.manifests[-1].rank if self.state in SUCCEEDED else self.best_ranks[0]
+        if self.state in SUCCEEDED:
+            return self.manifests[-1].rank
+        return likeliest({rank: finals[rank].predictive_interval for rank in self.best_ranks})
 
     @property
     def latest(self) -> Manifest | None:

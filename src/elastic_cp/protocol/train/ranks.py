@@ -4,7 +4,7 @@ Rules:
 - The ranks are trained in rising order on the same blocks, and no epoch serves two of them.
 - The write that commits a rank's final version also moves the job to the next: `JobRecord.rank` follows from
   the kept versions, so a new coordinator needs nothing else.
-- Each rank's final version is kept. After the last, the smallest rank that no other is shown to beat is
+- Each rank's final version is kept. After the last, the likeliest of those that none is shown to beat is
   committed again as the job's latest, once its files have been found on live nodes.
 - A fit that keeps diverging ends as stopped on its best version, unless that would leave the job with nothing
   better than the null model. That version is made the latest once its copies are counted, and the next epoch
@@ -84,7 +84,7 @@ async def conclude(writer: JobWriter) -> None:
         best = record.finals[record.rank]
         again = replace(best, version=(record.version or 0) + 1, epoch=record.epoch, repeats=best.version)
         has_converged = all(each.outcome == "converged" for each in record.finals.values())
-        rivals = " or ".join(map(str, record.best_ranks[1:]))
+        rivals = " or ".join(str(rank) for rank in record.best_ranks if rank != best.rank)
         why = f"is kept; cannot tell it from rank {rivals}" if rivals else "predicts best"
         record = writer.noted(record, f"rank {best.rank} {why}")
         return _ended(writer, record, again, "converged" if has_converged else "stopped")
