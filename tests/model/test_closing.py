@@ -90,3 +90,14 @@ def test_counts_on_other_labels_fail_the_check(method, outages):
         replica.train = misplacing(replica.train)
     with pytest.raises(checks.FailedCheck, match="on other labels"):
         job.run(8)
+
+
+def test_a_large_fit_whose_residual_falls_steeply_needs_no_closing_step(monkeypatch):
+    monkeypatch.setattr(controller, "is_large", lambda _: True)
+    shape, random = (8000, 100, 24), np.random.default_rng(0)
+    truth = draw_factors(shape, 8, 1)
+    data = Partitioned(*draw_counts(truth, 200_000, 0), shape, (4, 1, 1))
+    start = [rows * random.uniform(0.4, 1.6, rows.shape) for rows in truth]
+    job = Job(data, Settings(rank=8), start, searchers=0).run()
+    assert job.verdict is Verdict.CONVERGED and job.exchanges == round(job.passes)
+    assert_has_whole_counts(job)

@@ -657,8 +657,9 @@ class Controller:
 
     def _is_likely_last(self) -> bool:
         """Of the next pass of a short fit. A closing step would wait for all of it anyway."""
-        memory, residual = self._memory, self._progress_estimates.residual
-        is_near = residual <= NEAR_CONVERGENCE or (self._problem.warm and memory.whole == 1)
+        memory, estimates = self._memory, self._progress_estimates
+        is_near = estimates.residual * min(estimates.fall, 1 / NEAR_CONVERGENCE) <= 1
+        is_near |= self._problem.warm and memory.whole == 1
         is_calm = not (self._quorum.behind or self._away or self._running.lost.since)
         is_short = 0 < memory.whole < SHORT_FIT - 1 and memory.share == self._running.caution == 1
         return is_near and is_calm and is_short and self._is_plain() and is_large(self._problem)
