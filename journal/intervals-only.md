@@ -7,7 +7,7 @@
 - `stability` is deleted. `track` of several seeds measures what it guessed, and docs/results.md has the recipe.
 - The predictive fit is a 95% interval, however wide. Before, an error over 0.02 gave no figure at all, so small tables now have one.
 - There is none where only a fit afresh would show what the shared rows have overfitted, and the tensor is too large for one. The border is the one that already chose the method, so it needs no new constant.
-- A rank is beaten only by an interval that lies wholly above its own, and the smallest unbeaten rank is kept. A rank without an interval has its `fit` as its upper end. Without that, one lost measurement would keep rank 4, with a fit of 0.33, against a rank 16 that predicts 0.65.
+- A rank is beaten only by an interval that lies wholly above its own, and of the unbeaten ones [the likeliest](#which-tied-rank-is-kept) is kept. A rank without an interval has its `fit` as its upper end. Without that, one lost measurement would keep rank 4, with a fit of 0.33, against a rank 16 that predicts 0.65.
 
 `quick_merit`, `FAVOUR` and the scoring on shared held-out cells went with that ([their files](../experiments/removed-figures.md)). A job that had already ended keeps the rank that it ended on.
 
@@ -45,6 +45,20 @@ No named winner was wrong. But most choices on such small tables end undecided, 
 An interval of the difference between two ranks, on the same cells, would decide more. It was not built: [an earlier trial](bugs/the-wrong-rank-can-be-kept.md) of it still named one wrong winner in 100 tables, and it would have needed a coverage of its own for each loss.
 
 **Wrong guess.** We expected the misses on tables with heavy tails. By count, the worst were the larger dense tables, at 82%: their intervals were 0.02 wide, and many missed by under 0.005. Hence the constant.
+
+## Which tied rank is kept
+
+Keeping the smallest, as above, was a known bug (K19). These are the losses in predictive fit, on tables that ended in a tie. The rule was chosen on the first set.
+
+| The rank that is kept | 183 ties: mean | Over 0.02 | Worst | 90 new ones: mean | Over 0.02 | Worst |
+|---|---|---|---|---|---|---|
+| The smallest | 0.019 | 50 | 0.24 | 0.017 | 19 | 0.23 |
+| The best middle | 0.012 | 22 | 0.30 | 0.015 | 13 | 0.21 |
+| The best lower end | 0.008 | 18 | 0.23 | 0.008 | 8 | 0.18 |
+| The best point a quarter of the way up | 0.004 | 14 | 0.13 | 0.011 | 9 | 0.21 |
+| **The smallest whose middle reaches that point** | 0.004 | 12 | 0.07 | 0.007 | 7 | 0.18 |
+
+The best middle was the proposed remedy. But a rank that fits outliers has a wide interval with a flattering middle, and the tests of that case failed or would have. The last rule passes them, and leaves a near tie to the smaller rank. If a tied rank has no interval, the smallest is kept. The job still says "cannot tell".
 
 ## Cases that the manual leaves out
 

@@ -46,3 +46,18 @@ A model that wrote none of [those](hubs.md) [three](log-link-prior.md) [changes]
 | `test_figure.py` | Two expected failures on recorded numbers went. | They were about a rule that small tables no longer use, and `test_ranking.py` fits such tables. |
 | `test_stability.py`, `test_open_optima.py`, `test_huber_sizes.py`, and the interval in `test_figure.py` | Five expected failures became tests of a stated limit. | **None of the five was fixed.** The manual now states each. |
 | `checkers/records.py` | P4 goes by the scores where every rank has one. | It follows the new rule, from the simulator's own numbers. |
+
+## Between `fe49e0b7` and `94699a4e`
+
+These were the known bugs K59 and K68. A model that had changed none of them looked at each.
+
+| Test | Did the product get worse? | Now |
+|---|---|---|
+| `test_open_optima.py`: 1,250 exchanges for 400 | No. Over 16 seeds of its weak patterns, `fe49e0b7` takes a median of 176 and at most 408, and today's code 176.5 and 429, to the same fits. | **Restored** |
+| `test_open_fits.py`: 1,250 | No. It was an expected failure, and passed any fit that was stopped at 400. | It demands "converged" and the audit of every seed, so it stays. |
+| `test_suite.py`: 800, and a median of 400 | `beta` was an expected failure. `bernoulli-odds` had one seed, and now five, which take 212 to 368 with their [confirmation](confirming-a-rest.md). | It stays. |
+| `test_log_link_prior.py`: 1,200 and 300 for 800 and 200 | It is slower on purpose, by the same confirmation, which ended a false "converged". The two fits that need it first rest after 119 and 174 passes, and end after 718 and 229 exchanges. | It stays. The old limits hold for the first rest. |
+| `test_held_out.py`: any interval that holds the truth | No. The old assertions passed when no figure was given, which was whenever the error was over 0.02. A narrower interval that holds the truth implies them. | The widths are **bounded** too, at 0.1 and 0.15. They are 0.03 to 0.11. |
+| `test_figures_against_truth.py` | The same for its near-certain boxes, whose intervals are up to 0.43 wide. The other cases still hold the middle to 0.02. | The case of ranks 3 and 24 is **restored**. |
+| `test_upgrading.py`: an old fit may end above its earlier loss | Yes, for an unfinished fit of the first releases. Its versions have no objective, or another sample of zeros, so nothing can be compared with them, and it begins again. Rescoring them was deleted with the old path. | **Not restored.** The changelog says to let such a fit finish before the upgrade. |
+| The audit's floor of a tenth of the mean gain | No. Without it the ratio divides by gains near zero: one of 24 fits failed, and four did after 800 more passes. | It stays, and is part of the definition in docs/convergence.md. |

@@ -62,6 +62,11 @@ A cold fit stops as soon as its residual is under 1, and the week after it start
 So the first refit came too early, and the second too late: the first pass with momentum cuts the residual five times, where the controller expected the fall of the pass before. From another cold fit of the same data, both weeks took three steps.
 The run at full size has no record of its residuals, so that this was its cause is an inference. It was the week after the cold fit. Another refresh at c34cfd08 took a step more because four blocks were late for the second, which can no longer happen. The trace's seals now have the residual.
 
+## Why a cold fit took six
+
+94699a4e took five exchanges for a cold fit of the stand-in, and later code six. The sixth was the closing step, without a pass. The residual went 359, 12, 0.6 in one fit and 225, 7, 0.3 in another, so it was never between 1 and 5, and the last pass was not foreseen. A pass now also counts as likely the last if the residual would reach 1 by falling as it has just fallen.
+Two fits of 22 million nonzeros on four nodes then took five again, with the same fit. Below 16.8 million nonzeros the closing step stays. The whole command took 4 to 5 s there, with or without it.
+
 ## Not built
 
 | Option | Why |

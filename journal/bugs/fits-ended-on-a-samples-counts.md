@@ -13,6 +13,8 @@ Cases: none
 
 Under `--unknown`, each label must now have at least its observed total. The center also holds the filling, so spare counts cannot be told. Where every station had 7% of outages, a twentieth of the counts on other stations passed, and a quarter failed.
 
+On 45 million nonzeros and two nodes, `--time-limit 4.5` left the exported stations at 0.97 to 1.04 times their counts, and now at 0.993 to 1.007. With 3 s, which cuts the search too, it was 0.87 to 1.19 and is 0.93 to 1.06, and the fit rose from 0.22 to 0.31. What remains is no sample's error: the last refit moves counts between components, the more the further a fit is from rest. Those were single runs.
+
 **What it costs.**
 
 - One pass and one exchange more under `tied`, `average` and `sync --batch`, and in a fit that is stopped on a share.

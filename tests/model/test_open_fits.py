@@ -11,7 +11,10 @@ from tests.model import test_hubs_in_two_modes
 from tests.model.inprocess import Job, Partitioned
 from tests.model.planted import fitted, full
 from tests.model.test_huber_sizes import readings
-from tests.model.test_open_optima import MOST_FOR_WEAK_PATTERNS, audited
+from tests.model.test_open_optima import audited
+
+MOST_FOR_WEAK_PATTERNS = 1250
+"""They take 100 to over 600 exchanges, by the start."""
 
 
 def exchanges_to_pass_the_audit(*fit):

@@ -9,9 +9,6 @@ from elastic_cp.model.exchange import Verdict
 from elastic_cp.model.problem import Settings
 from tests.model.inprocess import Job, Partitioned
 
-MOST_FOR_WEAK_PATTERNS = 1250
-"""They take 100 to over 600 exchanges, by the start."""
-
 
 def audited(drawn, settings, blocks, most_exchanges=400):
     """The job, and the slices' losses under the null model, the fit and the audit's passes, with their
@@ -37,7 +34,7 @@ def test_rows_that_lag_do_not_make_a_few_riders_seem_at_rest(seed):
 def test_only_riders_who_have_gained_next_to_nothing_gain_a_quarter_more(seed):
     """The patterns are so weak that many riders' gains are near zero."""
     drawn = suite.riders(np.random.default_rng(seed), 500, (30, 24), 3, 60, spread=20, mixing=1)
-    job, losses = audited(drawn, Settings(rank=3, seed=seed), 2, MOST_FOR_WEAK_PATTERNS)
+    job, losses = audited(drawn, Settings(rank=3, seed=seed), 2)
     assert job.verdict is Verdict.CONVERGED and suite._worst_group(*losses) <= suite.MOST_GROUP_GAIN
 
 
