@@ -124,6 +124,14 @@ def test_the_named_week_of_an_input_is_compared_where_the_dates_are_private(clus
     assert rows.after.sum() == (taps.time >= at(7)).sum()
 
 
+def test_another_mix_of_weekdays_is_no_move_of_the_total(cluster):
+    taps = weeks(3, cards=1500)
+    taps = taps[(taps.time.dt.day_of_week < 5) | (taps.index % 4 == 0)]
+    earlier = fit(taps, 1, modes=["card", "station", "time:hour"], cluster=cluster, **period(0, 12))
+    assert not anomalies(earlier, taps, ["station"], **period(14))
+    assert anomalies(earlier, taps[::3], ["station"], **period(14))
+
+
 def test_anomalies_says_so_if_it_takes_unlike_totals_for_equally_long_periods(cluster):
     earlier = fit(weeks(4), 1, modes=["card", "station"], cluster=cluster)
     with pytest.warns(UserWarning, match="equally long"):

@@ -25,7 +25,6 @@ from elastic_cp.tensor.source import InputOptions, Seen
 LEAST_GAP = 0.2
 NEGLIGIBLE = 1e-7
 MOST_DATES_NAMED = 14
-NAME_THE_PERIOD = "name the period with --since and --until"
 _SHIFT = calendar.EPOCH.weekday()
 """The calendar counts its days from 1970, and a timeline from the Monday before."""
 

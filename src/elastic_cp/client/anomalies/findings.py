@@ -1,16 +1,14 @@
 """Lays a margin of the input beside the earlier periods', and lists the cells that are far apart."""
 
-import dataclasses
 import functools
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
 
 from elastic_cp.client.anomalies import outages
-from elastic_cp.client.anomalies.days import NAME_THE_PERIOD, DaysLeftOut, date_of, partial_days
-from elastic_cp.client.anomalies.lengths import length_ratio
+from elastic_cp.client.anomalies.days import DaysLeftOut, date_of, partial_days
 from elastic_cp.client.anomalies.listed_cells import Judged, judged
 from elastic_cp.client.anomalies.other_modes import ModelWithout, spread
 from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, counted, modelled
@@ -23,15 +21,17 @@ from elastic_cp.client.groups import Grouping
 from elastic_cp.client.notes import warn
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.gaps import gaps
+from elastic_cp.client.results.lengths import NAME_THE_PERIOD, length_ratio
 from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import Doubts, doubts_of
 from elastic_cp.client.results.odd_hours import cut_short, ordinary_cells
+from elastic_cp.client.results.outage_lists import listed
+from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.withheld import may_be_withheld
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days import calendar, incomplete
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, named_weekdays
-from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.input.columns.timestamps import HOUR_S
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import NOTHING_SEEN, InputOptions
@@ -89,11 +89,10 @@ def findings(
 
     now, earlier, parts = count(margin, options), list[Period](), list[Array]()
     first = modelled(results[0], axes, clock, now, unit)
-    texts, hours = {own.mode: own.texts for own in axes}, outages.hours_of_cells(results[0], axes)
-    layout = texts, hours, now.cells.shape, asked.is_by_hour
+    layout = results[0], {own.mode: own.texts for own in axes}, now.cells.shape, asked.is_by_hour
     named = [*filter(None, (options.since, options.until))]
     ends = [calendar.date_of(day) for day, _ in margin.days] + named * (bool(margin.days) or len(named) > 1)
-    later_list, spans = outages.listed(results[0], options, margin), [own.summary.ends for own in results]
+    later_list, spans = listed(results[0], options, margin), [own.summary.ends for own in results]
     shares, dimmed = ordinary_cells(ends, [day for own in spans for day in own], *layout, [later_list])
     shares, dimmed_before = shares * outages.observed(results[0], options, margin, axes, first), 0.0
     for summed, result in zip(inputs, results, strict=True):
@@ -102,7 +101,7 @@ def findings(
         if len(held) < len(axes):
             own = spread(own, result, axes, now.cells + (1 - shares) * first.cells)
         its = msgspec.convert(result.summary.options, InputOptions)
-        lists = later_list, outages.listed(result, its, summed)
+        lists = later_list, listed(result, its, summed)
         part, share = ordinary_cells(result.summary.ends, ends, *layout, lists)
         part = part * (outages.known(result, axes, clock, own) & ~_withheld(result, axes, now))
         dimmed_before += share / len(results)
@@ -115,7 +114,12 @@ def findings(
         elif len(held) == len(axes) and not left_out and (kept := stored(result, wider, axes, own)):
             own, part = kept[0], part * kept[1]
         earlier.append(own)
-        parts.append(part / (1.0 if clock else length_ratio(margin, options, result)))
+        ratio, doubt = (
+            (1.0, None) if clock else length_ratio(margin, options, result.summary, result.weights.sum())
+        )
+        if doubt:
+            warn(doubt, DaysLeftOut, 3)
+        parts.append(part / ratio)
     is_judged, are_whole = _whole_days(now, earlier)
     if asked.is_by_hour:
         shares = shares * _uncut(now, earlier[0], options.day_starts_s // HOUR_S)
@@ -131,51 +135,47 @@ def findings(
         exposures.append(part * (length * votes)[:, None])
     exposure = np.stack(np.broadcast_arrays(*map(_narrowed, exposures)))
     sums = np.stack([own.cells for own in (now, *earlier)]) * (exposure > 0)
-    more = _incomplete(margin) - _incomplete_before(results, margin)
+    more = _more_incomplete(margin, [own.summary for own in results])
     slack = Slack(max(-more, 0), dimmed_before), Slack(max(more, 0) + erased * due.sum(), dimmed)
     cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), *slack)
-    shape, asked_for = [len(axis.labels) for axis in axes], len(asked.modes)
-    cells, axes = cells.over(shape, range(asked_for, len(axes))), axes[:asked_for]
+    shape, count_of_modes = [len(axis.labels) for axis in axes], len(asked.modes)
+    cells, columns = (
+        cells.over(shape, range(count_of_modes, len(axes))),
+        {own.mode: own.labels for own in axes[:count_of_modes]},
+    )
     for grouping in grouped:
         at = asked.modes.index(grouping.mode)
-        names_of_groups, groups = np.unique(grouping.of(axes[at].texts), return_inverse=True)
-        cells = cells.grouped(shape[:asked_for], at, groups)
-        shape[at], axes[at] = (
-            len(names_of_groups),
-            dataclasses.replace(axes[at], labels=names_of_groups.tolist()),
+        names, groups = np.unique(grouping.of(axes[at].texts), return_inverse=True)
+        cells, columns[grouping.mode] = (
+            cells.grouped([*map(len, columns.values())], at, groups),
+            names.tolist(),
         )
     cells = cells if all(own.has_counted_hours for own in earlier) else cells.summed(-1)
-    found = judged(asked, cells, shape[:asked_for], is_counted=all(own.is_counted for own in earlier))
+    found = judged(
+        asked, cells, [*map(len, columns.values())], is_counted=all(own.is_counted for own in earlier)
+    )
+    for note in _doubts(found):
+        warn(note, CellsLeftOut, 3)
 
-    _name_the_doubts(found)
-    days = numbering_of(results[0], WEEKDAY)
-    anomalies = [
-        Anomaly(
-            dict.fromkeys(asked.by) | ({} if day is None else {WEEKDAY: days.label(day, "weekday")}),
-            _rounded(after),
-            _rounded(before),
-            score,
-        )
-        for day, after, before, score in found.wholes
+    called, days = {own.mode: own.name for own in grouped}, numbering_of(results[0], WEEKDAY)
+    far: list[tuple[Any, ...]] = [
+        (dict.fromkeys(asked.by) | ({} if day is None else {WEEKDAY: days.label(day, "weekday")}), *its)
+        for day, *its in found.wholes
     ]
-    names, columns = [*asked.modes, asked.time], [*(a.labels for a in axes), _times(asked, results[0], now)]
-    if asked.hour:
-        names, columns = [*names, asked.hour], [*columns, range(HOURS_A_DAY)]
+    by_name = [
+        *columns.items(),
+        (asked.time, _times(asked, results[0], now)),
+        (asked.hour, range(HOURS_A_DAY)),
+    ]
     for cell in map(tuple, np.argwhere(found.scores)):
         rows = (*cell[:-1], *divmod(cell[-1], HOURS_A_DAY)) if asked.hour else cell
-        own_labels = {name: column[row] for name, column, row in zip(names, columns, rows, strict=True)}
-        observed, usual = _rounded(found.seen[cell]), _rounded(found.expected[cell])
-        anomalies.append(
-            Anomaly({name: own_labels[name] for name in asked.by}, observed, usual, float(found.scores[cell]))
-        )
-    called = {own.mode: own.name for own in grouped}
-    anomalies = [
-        msgspec.structs.replace(
-            own, labels={called.get(mode, mode): label for mode, label in own.labels.items()}
-        )
-        for own in anomalies
+        its_labels = {name: column[row] for (name, column), row in zip(by_name, rows, strict=False)}
+        figures = found.seen[cell], found.expected[cell], float(found.scores[cell])
+        far.append(({name: its_labels[name] for name in asked.by}, *figures))
+    return [
+        Anomaly({called.get(mode, mode): own[mode] for mode in own}, _rounded(after), _rounded(before), score)
+        for own, after, before, score in sorted(far, key=lambda own: -own[-1])
     ]
-    return sorted(anomalies, key=lambda anomaly: -anomaly.score)
 
 
 def _uncut(now: Period, before: Period, first_hour: int) -> Array:
@@ -190,36 +190,27 @@ def _uncut(now: Period, before: Period, first_hour: int) -> Array:
     return found
 
 
-def _incomplete(margin: Margin) -> float:
-    """The amount in its rows that were dropped for an empty cell."""
-    rows = sum(own.rows for _, own in margin.days)
-    return _rows_in(incomplete.of(margin.seen)) * (margin.sums.sum() / rows if rows else 1.0)
-
-
-def _incomplete_before(results: Sequence[ResultFolder], later: Margin) -> float:
-    """The same of the earlier periods, for as many days."""
-    amounts = []
-    for own in (each.summary for each in results):
-        scale = len(later.days) / len(own.dates) if later.days and own.dates else 1.0
-        mean = (own.total or 0.0) / (own.nnz + own.repeats)
-        amounts.append(_rows_in(own.incomplete or Incomplete()) * mean * scale)
-    return float(np.mean(amounts))
-
-
-def _rows_in(rows: Incomplete) -> int:
-    return rows.undated + sum(rows.by_day.values())
+def _more_incomplete(margin: Margin, earlier: Sequence[Summary]) -> float:
+    """The amount that it lacks for an empty cell, less the earlier periods' in as many days."""
+    rows, days = sum(own.rows for _, own in margin.days), len(margin.days)
+    before = [
+        own.incomplete.rows * own.mean_value * (days / len(own.dates) if days and own.dates else 1)
+        for own in earlier
+        if own.incomplete
+    ]
+    return incomplete.of(margin.seen).rows * (margin.sums.sum() / rows if rows else 1) - sum(before) / len(
+        earlier
+    )
 
 
 def _withheld(result: ResultFolder, axes: Sequence[Axis], now: Period) -> Array:
     """As (labels, 1, 1)."""
     sums = now.cells.sum(axis=(1, 2)).reshape([len(axis.labels) for axis in axes])
-    found = np.zeros(sums.shape, bool)
+    found, summary = np.zeros(sums.shape, bool), result.summary
     for number, axis in enumerate(axes):
-        if axis.mode in result.summary.withheld_parts:
+        if axis.mode in summary.withheld_parts:
             sizes = sums.sum(axis=tuple({*range(len(axes))} - {number}), keepdims=True)
-            own = may_be_withheld(
-                result.summary, axis.mode, result.labels(axis.mode), axis.texts, sizes.ravel()
-            )
+            own = may_be_withheld(summary, axis.mode, result.labels(axis.mode), axis.texts, sizes.ravel())
             found |= own.reshape(sizes.shape)
     return found.reshape(-1, 1, 1)
 
@@ -245,37 +236,28 @@ def _name_the_unknown(cells: Array, due: Array, is_compared: Array, result: Resu
 
 def _name_the_touched(cells: Array, is_touched: Array) -> None:
     if part := (cells * is_touched).sum() / (cells.sum() or 1):
-        note = (
-            f"{part:.1%} of the input lies in cells that an outage, the clocks or an end of the input touched"
-        )
+        note = f"{part:.1%} of the input lies in cells that an outage, the clocks or its own end touched"
         if not (cells * ~is_touched).any():
             raise InputError(f"{note}; fit with --modes that have the outage's column or the week's hours")
         warn(f"{note}, and is not judged", CellsLeftOut, 4)
 
 
-def _name_the_doubts(judged: Judged) -> None:
+def _doubts(judged: Judged) -> Iterator[str]:
     if judged.doubtful:
-        warn(
-            f"{judged.doubtful:,} of the cells differ from the model while their labels' totals "
-            "hardly do, as with its own errors; they can be judged only where the result's input can be "
-            "read, so give it with --earlier",
-            CellsLeftOut,
-            4,
+        yield (
+            f"{judged.doubtful:,} of the cells differ from the model while their labels' totals hardly do, "
+            "as with its own errors; they can be judged only where the result's input can be read, so give "
+            "it with --earlier"
         )
     if judged.common:
-        warn(
+        yield (
             f"{judged.common:,} of the cells have hours that fell silent, but hours as busy have come alive "
-            "at other labels, so they cannot be told from an ordinary week's",
-            CellsLeftOut,
-            4,
+            "at other labels, so they cannot be told from an ordinary week's"
         )
-    if judged.after_holidays:
-        days = ", ".join(DAY_NAMES[day] for day in judged.after_holidays)
-        warn(
+    if days := ", ".join(DAY_NAMES[day] for day in judged.after_holidays):
+        yield (
             f"the earlier period had far less on {days}, so a fall then cannot be judged, "
-            "and an outage may be missed; add an ordinary week with --baseline",
-            CellsLeftOut,
-            4,
+            "and an outage may be missed; add an ordinary week with --baseline"
         )
 
 

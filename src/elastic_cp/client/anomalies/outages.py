@@ -5,25 +5,23 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
 from elastic_cp.client.anomalies.periods import Axis, Period
 from elastic_cp.client.results.folder import ResultFolder
-from elastic_cp.client.results.modes import has_the_dates, numbering_of, time_of
+from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import UNOBSERVED, folding_of, own_doubts_at
+from elastic_cp.client.results.outage_lists import WEEK, listed
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import decoded
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, HOURS_A_WEEK, Time, day_of, hours_of
 from elastic_cp.tensor.days.period import day_shares, period_of
 from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.unknown.cell_weights import Folding
-from elastic_cp.tensor.input.unknown.mode_match import matched, modes_of_time, with_own_widening
 from elastic_cp.tensor.margins import Clock, Margin
-from elastic_cp.tensor.source import Filter, InputOptions, Mode, Schema
+from elastic_cp.tensor.source import InputOptions, Mode, Schema
 
 SLIGHT = 0.01
 """Of one week's cell."""
-_WEEK = "(the week's hours)"
 
 
 def observed(
@@ -35,24 +33,6 @@ def observed(
         return np.ones((1, 1, 1))
     parts = day_shares(margin.days, period_of(margin.days, options, margin.seen))
     return _observed(result, schema, options, sorted(dict(margin.days)), parts, margin.clock, axes, like)
-
-
-def listed(
-    result: ResultFolder, options: InputOptions, margin: Margin | None
-) -> tuple[Schema | None, InputOptions]:
-    """With a dataset's own outages. There is no schema without a list."""
-    options = replace(options, unknown=(margin and margin.unknown) or options.unknown)
-    has_list = options.unknown and options.unknown.packed
-    return _schema(result, options, margin.columns if margin else ()) if has_list else None, options
-
-
-def hours_of_cells(result: ResultFolder, axes: Sequence[Axis]) -> Array | None:
-    """Of the axes' cells, if one of them is a mode of hours."""
-    sizes = [len(own.texts) for own in axes]
-    for axis, places in zip(axes, np.indices(sizes, sparse=True), strict=True):
-        if time_of(result, axis.mode) == "hour" and (own := hours_of(axis.texts, "hour")) is not None:
-            return np.broadcast_to(own[places] % HOURS_A_DAY, sizes).ravel()
-    return None
 
 
 def exact(shares: Array, period: Period) -> Array:
@@ -82,7 +62,7 @@ def _observed(
     def labels_of(mode: Mode) -> pa.Array:
         if mode.name in numbers:
             return axes[numbers[mode.name]].texts
-        if mode.time_part and (days or mode.name == _WEEK):
+        if mode.time_part and (days or mode.name == WEEK):
             own = days or [seconds // (3600 * HOURS_A_DAY) for seconds in folding.period]
             hours = np.arange(min(own) * HOURS_A_DAY, (max(own) + 1) * HOURS_A_DAY, 0.25)
             return decoded(time_labels((hours * 3600).astype(np.int64), mode.time_part)).unique()
@@ -91,7 +71,7 @@ def _observed(
     labels = {number: labels_of(schema.modes[number]) for number in folding.modes}
     found, day, hour = folding.folded(labels), len(axes), len(axes) + 1
     times: dict[str | None, Time] = {clock.hours: "hour", clock.days: clock.time} if clock else {}
-    times[_WEEK] = "hour-of-week"
+    times[WEEK] = "hour-of-week"
     lost, indices = 1 - found.weights, {}
     for (number, own), rows in zip(labels.items(), found.cells.T, strict=True):
         name = schema.modes[number].name
@@ -146,11 +126,11 @@ def known(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like:
 
 def _untouched(result: ResultFolder, axes: Sequence[Axis], clock: Clock | None, like: Period) -> Array:
     """The cells that lie between their labels' outages. A stripped result has no list, and knows of none."""
-    if folding_of(summary := result.summary) is None:
+    schema, options = listed(result, msgspec.convert(result.summary.options, InputOptions), None)
+    if schema is None or folding_of(summary := result.summary) is None:
         return np.zeros((1, 1, 1), bool)
-    options, days = msgspec.convert(summary.options, InputOptions), list(map(day_of, summary.dates))
     parts = [(day_of(date), share) for date, share in summary.day_shares]
-    shares = _observed(result, _schema(result, options), options, days, parts, clock, axes, like)
+    shares = _observed(result, schema, options, list(map(day_of, summary.dates)), parts, clock, axes, like)
     is_whole = np.isclose(shares, 1)
     return np.asarray(is_whole & ~is_whole.all(axis=(1, 2), keepdims=True))
 
@@ -161,34 +141,3 @@ def _as_cells(shares: Array, shape: list[int], like: Period) -> Array:
     week = like.timeline.week() + 1e-30 if like.timeline else np.ones(shape[-2:])
     shares = (shares * week).sum(folded, keepdims=True) / week.sum(folded, keepdims=True)
     return np.broadcast_to(shares, [*shape[:-2], *like.cells.shape[1:]]).reshape(like.cells.shape)
-
-
-def _schema(result: ResultFolder, options: InputOptions, columns: Sequence[str] = ()) -> Schema:
-    """The result's modes. Ranges of time are to be folded into the hours of a week alone."""
-
-    def described(name: str) -> Mode:
-        column, part = result.summary.made_from(name)
-        is_named = options.unknown and name.lower() in map(str.lower, options.unknown.columns)
-        is_integer = is_named and pa.types.is_integer(result.labels(name).type)
-        mode = Mode(name=name, kind="integer" if is_integer else "text", label_type="auto", column=column)
-        return replace(mode, time_part=part, has_service_days=bool(part and options.day_starts_s))
-
-    schema = result.summary.unknown_in or Schema(modes=tuple(map(described, result.modes)), value=None)
-    schema = replace(schema, others=(*schema.others, *columns))
-    schema = with_own_widening(schema, options)
-    if not ((timed := modes_of_time(schema)) and (rows := matched(schema, options)).is_timed):
-        names = [own.name for own in options.where[: len(schema.filters)]]
-        return schema if names == [own.name for own in schema.filters] else replace(schema, filters=())
-    idle, dated = set(timed) - rows.codes.keys(), schema.dated_mode or schema.modes[timed[0]]
-    week = replace(dated, name=_WEEK, column=dated.source, time_part="hour-of-week")
-    others = (own for number, own in enumerate(schema.modes) if number not in idle)
-
-    def filtered(own: Filter) -> Mode:
-        """Only those of the dated column change how much time a cell has."""
-        is_dated = own.name.rpartition(":")[0].partition("+")[0].lower() == dated.source.lower()
-        if own.time_part and is_dated:
-            return replace(week, name=own.name, time_part=own.time_part)
-        return Mode(name=own.name, kind="text", label_type="auto", column=_WEEK)
-
-    filters = tuple(map(filtered, options.where))
-    return replace(schema, modes=(*others, week), filters=filters, dated_by=_WEEK)

@@ -46,7 +46,7 @@ def require_like_unit(baseline: ResultFolder, result: ResultFolder) -> None:
     own, theirs = baseline.summary, result.summary
     if not (own.total and theirs.total):
         return
-    ratio = own.total / theirs.total * (theirs.nnz + theirs.repeats) / (own.nnz + own.repeats)
+    ratio = own.mean_value / theirs.mean_value
     daily = (own.full_total or own.total) / (theirs.full_total or theirs.total)
     daily *= len(theirs.dates) / len(own.dates) if own.dates and theirs.dates else 1
     if min(ratio, daily) >= OTHER_UNIT or max(ratio, daily) <= 1 / OTHER_UNIT:

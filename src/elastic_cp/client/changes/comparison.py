@@ -17,7 +17,7 @@ from elastic_cp.client.changes.verdict import (
     tail_of,
     with_true_worth,
 )
-from elastic_cp.client.changes.weeks import Layout, by_week
+from elastic_cp.client.changes.weeks import Weeks, by_week
 from elastic_cp.model.block import Array
 
 FALSE_ALARMS = 0.01
@@ -84,8 +84,8 @@ def compare(
     counts vary, as they do when busy riders come and go, so they are taken to vary at least as those do.
     Labels `overlap` if they divide the same cells, as components do. For `tail`, see `tail_of_cards`.
     """
-    labels, weeks, after_dates, before_dates = _laid_out(counts, earlier, since, until)
-    least = None
+    labels, weeks, after_dates, before_dates = by_week(counts, earlier, since, until)
+    weeks, least = _in_events(counts, weeks), None
     if len(weeks.sums) <= ENOUGH_WEEKS and (known := finer()):
         dispersion = known.noise[0] / (np.ones((1, 1)) if weeks.worth is None else weeks.worth)
         least = Variation(dispersion, dispersion**2 / known.noise[1])
@@ -107,40 +107,24 @@ def compare(
         is_giant = found.before > found.before.sum() * 0.9
         listed = listed | is_giant & ((found.after - found.before) * total.change > 0)
     before, after, change, low, high = (each[:, 0] for each in _figures(found, _with_shifts(found, whole)))
-    moves = found.least_moves(FALSE_ALARMS / tables)
+    moves, noise = found.least_moves(FALSE_ALARMS / tables), found.of_totals()
     least, sure = np.divide(moves[..., 0], before, out=np.full(moves.shape[:2], np.inf), where=before > 0)
-    return Comparison(
-        labels,
-        before,
-        after,
-        change,
-        low,
-        high,
-        found.score[:, 0],
-        listed[:, 0],
-        least,
-        sure,
-        found.pair.weeks[:, 0] > 0,
-        total,
-        total if is_shared else None,
-        after_dates,
-        before_dates,
-        ((found.of_totals().dispersion * whole.worth).item(), found.of_totals().freedom.item()),
-    )
+    verdicts = found.score[:, 0], listed[:, 0], least, sure, found.pair.weeks[:, 0] > 0
+    totals, dates = (total, total if is_shared else None), (after_dates, before_dates)
+    of_total = (noise.dispersion * whole.worth).item(), noise.freedom.item()
+    return Comparison(labels, before, after, change, low, high, *verdicts, *totals, *dates, of_total)
 
 
 def tail_of_cards(
     counts: Counts, earlier: Sequence[Counts] = (), *, since: date | None = None, until: date | None = None
 ) -> float:
     """By what factor very busy cards widen a count's rarest moves, where nobody has counted those cards."""
-    labels, weeks, *_ = _laid_out(counts, earlier, since, until)
-    return tail_of(weeks) if labels else 1.0
+    labels, weeks, *_ = by_week(counts, earlier, since, until)
+    return tail_of(_in_events(counts, weeks)) if labels else 1.0
 
 
-def _laid_out(counts: Counts, earlier: Sequence[Counts], since: date | None, until: date | None) -> Layout:
-    found = by_week(counts, earlier, since, until)
-    has_variances = isinstance(counts.squares, np.ndarray)
-    return found._replace(weeks=with_true_worth(found.weeks)) if found.labels and not has_variances else found
+def _in_events(counts: Counts, weeks: Weeks) -> Weeks:
+    return weeks if isinstance(counts.squares, np.ndarray) or not weeks.sums.size else with_true_worth(weeks)
 
 
 def _with_shifts(found: Verdict, whole: Verdict) -> Variation:

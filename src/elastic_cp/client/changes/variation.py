@@ -34,10 +34,6 @@ class Variation(NamedTuple):
     doubt: Array
     """The sum of each part's square over its degrees of freedom (Satterthwaite, 1946)."""
 
-    @staticmethod
-    def of_counting(shape: tuple[int, ...]) -> "Variation":
-        return Variation(np.ones(shape), np.zeros(shape))
-
     def at_least(self, dispersion: Array, freedom: Array) -> "Variation":
         """With another estimate, which takes in all that this one does and maybe more."""
         more = np.where(freedom > 0, np.maximum(dispersion - self.dispersion, 0), 0)

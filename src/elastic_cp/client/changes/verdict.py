@@ -147,11 +147,8 @@ class Verdict:
         of_a_card = np.minimum(measured * self.tail, MOST_OF_A_CARD * self.pair.weeks)
         bar = np.max([measured, of_a_card, noise * score * np.sqrt(dispersion + self.assumed)], axis=0)
         # The shift may run the other way, and a count that has risen varies more.
-        sure = (
-            bar
-            + _SURE * noise * np.sqrt(dispersion + self.assumed)
-            + np.abs(self.others - 1) * self.pair.before
-        )
+        sure = bar + _SURE * noise * np.sqrt(dispersion + self.assumed)
+        sure += np.abs(self.others - 1) * self.pair.before
         sure *= np.sqrt(1 + sure / (self.pair.before + 1))
         return np.asarray((np.stack([bar, sure]) + self.fall) * self.worth)
 
@@ -174,12 +171,12 @@ def judge(
     Labels that `overlap` share each change, so that many move at once. With enough weeks, that is no noise.
     """
     worth = np.ones((1, 1)) if weeks.worth is None else weeks.worth
-    events = weeks if weeks.worth is None else replace(weeks, sums=weeks.sums / worth[..., None])
-    sums, exposure, sides = events.sums, events.exposure, events.sides()
+    sums, exposure = weeks.events(), weeks.exposure
+    sides = Weeks(sums, exposure).sides()
     pair = _pair(*sides)
     shift = _shift(pair, has_shift)
     sizes, voters = pair.sizes(shift.others), np.count_nonzero(shift.is_open)
-    variation, has_weeks = Variation.of_counting(sizes.shape), len(sums) > ENOUGH_WEEKS
+    variation, has_weeks = Variation(np.ones(sizes.shape), np.zeros(sizes.shape)), len(sums) > ENOUGH_WEEKS
     if sums.shape[-1] > 2 and (voters < MANY_LABELS or not has_weeks):
         # Where the weeks before can tell, a holiday in this one is not taken for noise.
         days = Weeks(sums[1:], exposure[1:]).sides() if has_weeks else sides
@@ -235,10 +232,7 @@ def tail_of(weeks: Weeks) -> float:
 
     Enough weeks show it. It is then the middle week's, so that no single event counts.
     """
-    sums, exposure = (
-        weeks.sums if weeks.worth is None else weeks.sums / weeks.worth[..., None],
-        weeks.exposure,
-    )
+    sums, exposure = weeks.events(), weeks.exposure
     if len(sums) > ENOUGH_WEEKS:
         steps = zip(sums[1:], exposure[1:], sums[2:], exposure[2:], strict=False)
         # Normal noise gives up to 1.1, and one week in twenty reaches about twice as far beyond that.

@@ -1,6 +1,6 @@
 """Counts laid out week by week, so that each day faces the same weekday of the weeks before."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import date, timedelta
 from typing import Any, NamedTuple
@@ -52,6 +52,9 @@ class Weeks:
     rise: Slack = Slack()  # noqa: RUF009
     fall: Slack = Slack()  # noqa: RUF009
 
+    def events(self) -> Array:
+        return self.sums if self.worth is None else self.sums / self.worth[..., None]
+
     def sides(self) -> tuple[Array, Array, Array, Array]:
         """The later sums and their exposure, and the same of all earlier periods together."""
         return self.sums[0], self.exposure[0], self.sums[1:].sum(axis=0), self.exposure[1:].sum(axis=0)
@@ -84,9 +87,8 @@ class Weeks:
         axes, worth = tuple(mode + 1 for mode in modes), None
         if self.worth is not None:
             sizes = apart(np.abs(self.sums).sum(axis=(0, 2, 3))[None])
-            worth = worth_of(sizes.sum(axes), (sizes * self.worth.reshape(sizes.shape)).sum(axes)).reshape(
-                -1, 1
-            )
+            squares = (sizes * self.worth.reshape(sizes.shape)).sum(axes)
+            worth = worth_of(sizes.sum(axes), squares).reshape(-1, 1)
         summed = replace(self.shaped(apart).summed(axes), worth=worth)
         return summed.shaped(lambda cells: cells.reshape(len(cells), -1, *cells.shape[-2:]))
 
@@ -110,13 +112,6 @@ class Weeks:
         return replace(self, sums=sums, exposure=exposure, worth=joined(worths)[0] if worths else None)
 
 
-class Layout(NamedTuple):
-    labels: list[Any]
-    weeks: Weeks
-    after_dates: tuple[date, ...]
-    before_dates: tuple[date, ...]
-
-
 class _Column(NamedTuple):
     """Where one date of some counts goes."""
 
@@ -124,68 +119,77 @@ class _Column(NamedTuple):
     column: int
     week: int
     slot: int
+    day: date | None
 
 
-def by_week(counts: Counts, earlier: Sequence[Counts], since: date | None, until: date | None) -> Layout:
+Dates = tuple[date, ...]
+
+
+def by_week(
+    counts: Counts, earlier: Sequence[Counts], since: date | None, until: date | None
+) -> tuple[list[Any], Weeks, Dates, Dates]:
+    """With the labels, and the later and the earlier dates on which any of them is compared."""
     sources = [counts, *earlier]
-    is_dated = all(each.period.dates for each in sources)
-    columns = _by_date(sources, since, until) if is_dated else _whole(sources, since or until)
-    used = sorted({own.source for own in columns})
-    labels = list(dict.fromkeys(label for source in used for label in sources[source].labels))
+    columns = _columns([own.period for own in sources], since, until)
+    used = {own.source: sources[own.source] for own in columns}
+    labels = list(dict.fromkeys(label for own in used.values() for label in own.labels))
     places = {label: place for place, label in enumerate(labels)}
-    rows = {source: np.array([places[label] for label in sources[source].labels], int) for source in used}
-    shape = (1 + max(own.week for own in columns), len(labels), DAYS_A_WEEK if is_dated else 1)
+    rows = {source: np.array([places[label] for label in own.labels], int) for source, own in used.items()}
+    shape = (1 + max(own.week for own in columns), len(labels), 1, DAYS_A_WEEK if columns[0].day else 1)
     sums, exposure, squares = np.zeros(shape), np.zeros(shape), np.zeros(len(labels))
-    incomplete, erased, dimmed, days = np.zeros((4, shape[0], shape[2]))
-    are_seen = {own[:2]: np.ones(len(labels), bool) for own in columns}
-    for source, column, week, slot in columns:
-        own, seen = sources[source], are_seen[source, column]
+    are_seen = np.ones((len(columns), len(labels)), bool)
+    for (source, column, week, slot, _), seen in zip(columns, are_seen, strict=True):
+        own, at = sources[source], rows[source]
         if own.observed is not None:
             observed = np.broadcast_to(own.observed, own.sums.shape)[:, column]
-            seen[:] = observed.any()
-            seen[rows[source]] = observed
-        values = own.sums[:, column] * seen[rows[source]]
-        sums[week, rows[source], slot] += values
-        exposure[week, :, slot] += seen
-        worth = 1.0 if own.squares is None else own.squares
-        squares[rows[source]] += (
-            worth[:, column] * seen[rows[source]] if isinstance(worth, np.ndarray) else worth * values
-        )
-        days[week, slot] += 1
-        erased[week, slot] += own.period.erased / shape[2]
-        day = own.period.dates[column] if is_dated else None
-        incomplete[week, slot] += own.period.incomplete.get(day, 0) if day else 0
-        dimmed[week, slot] += own.period.dimmed.get(day, 0)
-    scales = days[0] / days[1:].sum(axis=0).clip(1)
-    more = float(incomplete[0] @ days[1:].any(axis=0) - incomplete[1:].sum(axis=0) @ scales)
-    undated = [sources[source].period.undated for source in used]
-    elsewhere = sum(undated[1:]) / (len(undated) - 1) if len(used) > 1 else 0.0
-    shared = undated[0] * (undated[0] == elsewhere)  # Both were read from one input, so they may be either's.
-    is_amount = any(sources[source].squares is not None for source in used)
-    worths = worth_of(sums.sum(axis=(0, 2)), squares)[:, None] if is_amount else None
-    lost = max(more + max(undated[0] - elsewhere, shared), 0) + float(erased[1:].sum(axis=0) @ scales)
-    found = (undated[0] / (shape[0] - 1) if len(used) == 1 else max(elsewhere - undated[0], shared)) - more
-    now, before = ((dimmed[own].sum(0) / days[own].sum(0).clip(1)).max() for own in ([0], slice(1, None)))
-    # A card's count is known only for a whole period, so all of it may lie on either side of that.
-    most, past = np.zeros((len(sources), len(labels) + 1, 1)), [own.source for own in columns if own.week]
-    for source, at in rows.items():
-        most[source, at, 0], most[source, -1] = sources[source].busiest, sources[source].busiest_card
-    gone = most[sorted(set(past))].sum(axis=0) * (len(columns) / len(past) - 1)
-    rise = Slack(max(found, 0), before, most[0, :-1], most[0, -1].item())
-    weeks = Weeks(
-        sums[:, :, None], exposure[:, :, None], worths, rise, Slack(lost, now, gone[:-1], gone[-1].item())
-    )
-    dates: tuple[set[date], set[date]] = set(), set()
-    is_compared = (exposure > 0) & (exposure[0] > 0) & exposure[1:].any(axis=0)
-    for source, column, week, slot in columns if is_dated else ():
-        if (is_compared[week, :, slot] & are_seen[source, column]).any():
-            dates[week > 0].add(day := sources[source].period.dates[column])
+            seen[:], seen[at] = observed.any(), observed
+        values, worth = own.sums[:, column] * seen[at], 1.0 if own.squares is None else own.squares
+        sums[week, at, 0, slot] += values
+        exposure[week, :, 0, slot] += seen
+        squares[at] += worth[:, column] * seen[at] if isinstance(worth, np.ndarray) else worth * values
+    is_amount = any(own.squares is not None for own in used.values())
+    worths = worth_of(sums.sum(axis=(0, 2, 3)), squares)[:, None] if is_amount else None
+    weeks = Weeks(sums, exposure, worths, *_slacks(used, columns, rows, len(labels)))
+    is_shared, dates = (exposure[0] * exposure[1:].sum(axis=0))[:, 0] > 0, (set[date](), set[date]())
+    for (source, _, week, slot, day), seen in zip(columns, are_seen, strict=True):
+        if day and (is_shared[:, slot] & seen).any():
+            dates[week > 0].add(day)
             if day in sources[source].period.uncounted:
                 raise CannotTell(
                     f"an earlier release dropped the incomplete rows of {day} without counting them; "
                     "add that day's files to a new dataset, or compare later weeks"
                 )
-    return Layout(labels, weeks, tuple(sorted(dates[0])), tuple(sorted(dates[1])))
+    return labels, weeks, tuple(sorted(dates[0])), tuple(sorted(dates[1]))
+
+
+def _slacks(
+    used: Mapping[int, Counts], columns: Sequence[_Column], rows: Mapping[int, Array], size: int
+) -> tuple[Slack, Slack]:
+    """Of rises and of falls."""
+    days, incomplete, erased, dimmed = sides = np.zeros((4, 2, DAYS_A_WEEK))
+    for source, _, week, slot, day in columns:
+        own = used[source].period
+        lacking = own.incomplete.get(day, 0) if day else 0
+        sides[:, min(week, 1), slot] += (
+            1,
+            lacking,
+            own.erased / (DAYS_A_WEEK if day else 1),
+            own.dimmed.get(day, 0),
+        )
+    scales, (now, before) = days[0] / days[1].clip(1), (dimmed / days.clip(1)).max(axis=1)
+    more = float(incomplete[0] @ (days[1] > 0) - incomplete[1] @ scales)
+    undated, *others = (own.period.undated for own in used.values())
+    elsewhere = sum(others) / (len(others) or 1)
+    shared = undated * (undated == elsewhere)  # Both were read from one input, so they may be either's.
+    lost = max(more + max(undated - elsewhere, shared), 0) + float(erased[1] @ scales)
+    found = max(elsewhere - undated, shared) if others else undated / max(own.week for own in columns)
+    # A card's count is known only for a whole period, so all of it may lie on either side of that.
+    most, past = np.zeros((max(used) + 1, size + 1, 1)), [own.source for own in columns if own.week]
+    for source, at in rows.items():
+        most[source, at, 0], most[source, -1] = used[source].busiest, used[source].busiest_card
+    gone = most[sorted(set(past))].sum(axis=0) * (len(columns) / len(past) - 1)
+    rise = Slack(max(found - more, 0), before, most[0, :-1], most[0, -1].item())
+    return rise, Slack(lost, now, gone[:-1], gone[-1].item())
 
 
 def worth_of(sums: Array, squares: Array) -> Array:
@@ -226,12 +230,18 @@ def week_numbers(periods: Sequence[Period], since: date, until: date) -> list[di
     return found
 
 
-def _by_date(sources: Sequence[Counts], since: date | None, until: date | None) -> list[_Column]:
-    periods = [own.period for own in sources]
+def _columns(periods: Sequence[Period], since: date | None, until: date | None) -> list[_Column]:
+    """Without dates, each period is taken to be as long as the others."""
+    if not all(own.dates for own in periods):
+        if since or until or len(periods) < 2 or any(own.dates for own in periods):
+            raise CannotTell(
+                "a period has no dates, so its days cannot be matched; fit a mode of time in both"
+            )
+        return [_Column(source, 0, source, 0, None) for source in range(len(periods))]
     last = until or max(periods[0].dates)
     first = since or last - timedelta(DAYS_A_WEEK - 1)
     columns = [
-        _Column(source, column, weeks[day], day.weekday())
+        _Column(source, column, weeks[day], day.weekday(), day)
         for source, weeks in enumerate(week_numbers(periods, first, last))
         for column, day in enumerate(periods[source].dates)
         if day in weeks
@@ -244,10 +254,3 @@ def _by_date(sources: Sequence[Counts], since: date | None, until: date | None) 
             "fit two weeks or more, or start from an earlier week's result"
         )
     return columns
-
-
-def _whole(sources: Sequence[Counts], named: date | None) -> list[_Column]:
-    """Without dates, each period is taken to be as long as the others."""
-    if named or len(sources) < 2 or any(each.period.dates for each in sources):
-        raise CannotTell("a period has no dates, so its days cannot be matched; fit a mode of time in both")
-    return [_Column(source, 0, source, 0) for source in range(len(sources))]

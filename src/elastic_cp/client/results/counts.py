@@ -25,6 +25,7 @@ from elastic_cp.client.results.division import Divided, Patterns, divided
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.kept_sums import facing, whole_days
 from elastic_cp.client.results.layout import EARLIER
+from elastic_cp.client.results.lengths import require_like_lengths
 from elastic_cp.client.results.odd_hours import clock_changes
 from elastic_cp.client.results.patterns import earlier_patterns, own_patterns
 from elastic_cp.client.results.privacy import how_to_show
@@ -36,23 +37,18 @@ from elastic_cp.client.results.summary import (
     DatasetVersion,
     Origin,
     Summary,
-    stand_for_months,
 )
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days.calendar import DAY_NAMES, DAYS_A_WEEK, date_of, day_of
 from elastic_cp.tensor.days.incomplete import Incomplete
 from elastic_cp.tensor.input.columns.timestamps import HOUR_S
 from elastic_cp.tensor.labelling.subjects import is_among
-from elastic_cp.tensor.source import InputOptions
 from elastic_cp.tensor.sums.tables import DAY, HOUR, TIME, Sums
 
 COMPONENT, WEEKDAY, HOUR_OF_DAY = "%component", "%weekday", HOUR
 """What can be compared besides a mode's labels. The % may be left out unless a mode has that name."""
 SLIGHT = 0.05
 """By so much may the totals differ where an option that usually takes a few rows has changed."""
-OF_A_DAY = 0.1
-"""Of a week's total."""
-UNKNOWN_LENGTHS = "the totals differ, and nothing tells whether the periods are equally long"
 NOTABLE_TAIL = 1.5
 
 
@@ -206,7 +202,7 @@ def counted(result: ResultFolder, since: date | None = None, until: date | None 
     if not (earlier or (since and own.period.dates and own.period.dates[0] < since)):
         raise CannotTell(_why_no_past(summary))
     if origin and earlier and not own.period.dates:
-        _require_like_lengths(summary, origin)
+        require_like_lengths(summary, origin)
     if since and until and not earlier:
         own = _with_erased_days(own, summary, since, until)
     sides = sides_of(own, earlier, since, until)
@@ -249,7 +245,7 @@ def counted_against(
         )
         own = _with_erased(own, result.summary.dataset, its)
         if not own.period.dates:
-            _require_like_lengths(its, result.summary)
+            require_like_lengths(its, result.summary)
     sides = sides_of(later, own, since, until)
     return Counted(
         sides, _own_patterns(result, sides), _worth(result.summary), bool(result.summary.unfitted_cards)
@@ -302,7 +298,7 @@ def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
 
 def _period(sums: Sums, rows: Incomplete | None, summary: Summary) -> Period:
     """`rows` are those that it lacks for an empty cell."""
-    mean_value = _mean_value(summary)
+    mean_value = summary.mean_value
     dates, rows = (
         tuple(map(date_of, sums.labels[DAY].values.tolist())) if DAY in sums.labels else (),
         rows or Incomplete(),
@@ -312,7 +308,7 @@ def _period(sums: Sums, rows: Incomplete | None, summary: Summary) -> Period:
             "incomplete rows of these days were lost, or an earlier release dropped them uncounted"
         )
     if not dates:
-        return Period(undated=(rows.undated + sum(rows.by_day.values())) * mean_value, dimmed=_dimmed(sums))
+        return Period(undated=rows.rows * mean_value, dimmed=_dimmed(sums))
     by_date = {date_of(day): count * mean_value for day, count in rows.by_day.items()}
     uncounted = tuple(map(date_of, rows.uncounted_days))
     options = summary.reading()
@@ -353,7 +349,7 @@ def _with_erased_days(own: Observed, summary: Summary, since: date, until: date)
         np.mean([erased.get(day_of(day), 0) for day in weeks if bool(weeks[day]) == is_past] or 0)
         for is_past in (False, True)
     )
-    weekly = max(float(after - before), 0) * DAYS_A_WEEK * _mean_value(summary)
+    weekly = max(float(after - before), 0) * DAYS_A_WEEK * summary.mean_value
     return own._replace(period=replace(own.period, erased=weekly))
 
 
@@ -368,11 +364,7 @@ def _with_erased(earlier: Observed, read: DatasetVersion | None, later: Summary)
         else erased.rows
         for dates in (earlier.period.dates, later.dates or earlier.period.dates)
     ]
-    return earlier._replace(period=replace(earlier.period, erased=max(weekly) * _mean_value(later)))
-
-
-def _mean_value(summary: Summary) -> float:
-    return (summary.total or 0.0) / (summary.nnz + summary.repeats)
+    return earlier._replace(period=replace(earlier.period, erased=max(weekly) * later.mean_value))
 
 
 def _why_no_past(summary: Summary) -> str:
@@ -382,26 +374,6 @@ def _why_no_past(summary: Summary) -> str:
             "stripped; start from a result of this release, or fit two weeks or more"
         )
     return "there is no earlier week; fit two weeks or more, or start from an earlier week's result"
-
-
-def _require_like_lengths(summary: Summary, earlier: Summary | Origin) -> None:
-    """Of periods whose sums are not by day."""
-    now, before = summary.ends, earlier.ends if isinstance(earlier, Summary) else earlier.dates
-    if summary.has_personal_times or stand_for_months(summary.dates):
-        return
-    advice = "which no mode tells apart; fit a part of the column of dates as a mode"
-    if summary.weekdays and earlier.weekdays:
-        is_unlike = summary.weekdays != earlier.weekdays or summary.may_be_cut or earlier.may_be_cut
-    else:
-        is_unlike = bool(now and before) and now[1] - now[0] != before[1] - before[0]
-    if is_unlike:
-        raise CannotTell(f"the periods have other days, {advice}")
-    named, ratio = msgspec.convert(summary.options, InputOptions), sum(summary.weights) / sum(earlier.weights)
-    is_cut = named.since or named.until or before or summary.dataset
-    if summary.has_counts and is_cut and not (now and before) and abs(ratio - 1) > OF_A_DAY:
-        raise CannotTell(f"{UNKNOWN_LENGTHS}; name both ends of each with --since and --until")
-    if now and before and now != before and now[0] < before[1] and before[0] < now[1]:
-        raise CannotTell(f"the periods overlap, and share days {advice}")
 
 
 def _own_patterns(result: ResultFolder, sides: Sides) -> list[Patterns]:

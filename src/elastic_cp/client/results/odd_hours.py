@@ -9,9 +9,11 @@ import numpy as np
 import pyarrow as pa
 
 from elastic_cp.client.changes.variation import TELLING
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.modes import time_of
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.arrays import as_arrow
-from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, date_of, day_of, weekday_of
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY, date_of, day_of, hours_of, weekday_of
 from elastic_cp.tensor.days.hours import QUARTER_S
 from elastic_cp.tensor.input.columns.timestamps import DAY_S, HOUR_S, local_seconds
 from elastic_cp.tensor.input.unknown.mode_match import matched
@@ -69,8 +71,8 @@ def cut_short(hours: Array, usual: Array, first_hour: int, step: int) -> list[in
 def ordinary_cells(
     ends: Sequence[date],
     span: Sequence[date],
+    result: ResultFolder,
     axes: Mapping[str, pa.Array],
-    hours: Array | None,
     shape: Sequence[int],
     is_by_hour: bool,
     lists: Iterable[tuple[Schema | None, InputOptions]],
@@ -78,8 +80,12 @@ def ordinary_cells(
     """Where a period is folded into (the axes' cells, weekdays, hours): 0 for one with many odd hours.
 
     Those are of a clock change, or an outage of a column which is no mode may have touched them. Also gives
-    the most that is `dimmed` of a day. `hours` has each of the axes' cells' own, if one is a mode of hours.
+    the most that is `dimmed` of a day.
     """
+    sizes, hours = [*map(len, axes.values())], None
+    for (mode, texts), places in zip(axes.items(), np.indices(sizes, sparse=True), strict=True):
+        if time_of(result, mode) == "hour" and (own := hours_of(texts, "hour")) is not None:
+            hours = np.broadcast_to(own[places] % HOURS_A_DAY, sizes).ravel()
     days, dimmed = range(day_of(min(ends)), day_of(max(ends)) + 1) if ends else (), 0.0
     is_odd = np.zeros((1 if hours is None else shape[0], DAYS_A_WEEK, HOURS_A_DAY), bool)
     for schema, options in lists:

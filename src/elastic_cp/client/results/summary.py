@@ -331,6 +331,10 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     @property
+    def mean_value(self) -> float:
+        return (self.total or 0.0) / (self.nnz + self.repeats)
+
+    @property
     def event_worth(self) -> float:
         """A sum of amounts varies as a count of events does that are each worth Σv² / Σv.
 

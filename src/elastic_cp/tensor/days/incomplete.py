@@ -21,6 +21,10 @@ class Incomplete(msgspec.Struct, frozen=True):
     uncounted_days: tuple[int, ...] = ()
     """An earlier release dropped their incomplete rows from the dataset, so nobody can tell how many."""
 
+    @property
+    def rows(self) -> int:
+        return self.undated + sum(self.by_day.values())
+
 
 def of(seen: Seen) -> Incomplete:
     """`seen` is of the whole input."""
