@@ -1,5 +1,6 @@
 """Through random quarters, each figure of a comparison is a plain count of the rows on the dates it names."""
 
+import html
 import re
 import warnings
 from dataclasses import dataclass
@@ -8,9 +9,12 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from elastic_cp import anomalies, changes, expected, fit
+from elastic_cp import anomalies, changes, expected, fit, track
 from tests.cli.alike_weeks import MODES, STATIONS, Outage, at, period, week
+from tests.cli.running import run_json
+from tests.cli.spread_cluster import spread_cluster
 from tests.client.test_report import what_changed
+from tests.gateway.site import Gateway
 
 ZONE, WEEKS = "Europe/London", 7
 """Its clocks skip 01:00 on the fourth Sunday."""
@@ -31,6 +35,14 @@ class Quarter:
     def count(self, dates, by):
         return self.taps[self.taps.date.isin(dates)].groupby(by).size()
 
+    def without_the_outages_weekday(self, table):
+        """For sums over stations: the dark one lacks that weekday in every week, if its date is compared."""
+        has_it = str(self.outage.start.date()) in table.schema.metadata[b"after_dates"].decode()
+        is_out = (self.taps.station == self.outage.station) & (
+            self.taps.time.dt.day_of_week == self.outage.start.day_of_week
+        )
+        return Quarter(**vars(self) | {"taps": self.taps[~(is_out & has_it)]})
+
     def sides(self, table, by, dark=()):
         """Each weekday's earlier mean and later count. The `dark` labels lack the outage's date."""
         after, before = (
@@ -47,6 +59,17 @@ class Quarter:
         means = means.loc[pd.to_datetime(after).day_of_week].set_axis(after)
         is_seen = means.notna() & counts.loc[after].notna()
         return pd.DataFrame({"before": means[is_seen].sum(), "after": counts.loc[after][is_seen].sum()})
+
+
+@pytest.fixture(scope="module")
+def cluster_folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("cluster")
+
+
+@pytest.fixture(scope="module")
+def cluster(cluster_folder):
+    with spread_cluster(cluster_folder, 3) as running:
+        yield running
 
 
 @pytest.fixture(scope="module", params=[1, 2, 3])
@@ -72,6 +95,8 @@ def quarter(request, cluster):
     taps = taps[~taps.card.isin(erased)]
     taps = taps.assign(
         date=taps.time.dt.strftime("%Y-%m-%d"),
+        weekday=taps.time.dt.day_of_week.astype(str),
+        hour=taps.time.dt.hour.astype(str),
         district=taps.station.map(DISTRICTS),
         route=taps.station + " → " + taps.exit,
     )
@@ -115,27 +140,96 @@ def test_stations_are_counted_and_add_up_and_only_those_of_few_riders_and_a_cove
             assert not 0 < taps.card[taps.station.isin(withheld)].nunique() < 10
 
 
-def test_the_report_has_the_figures_of_the_table(quarter, series):
-    for result in series:
-        truth = quarter.sides(asked(result, by="station"), "station", [quarter.outage.station])
-        text = what_changed(result)
-        for name, *figures in re.findall(
-            rf"(Stop \d\d|Quay|Newtown) has [^.]*?from {NUMBER} to {NUMBER}", text
-        ):
-            assert [int(own.replace(",", "")) for own in figures] == pytest.approx(truth.loc[name], abs=0.51)
-        assert "empty cell" not in text
+def numbers(texts):
+    return [int(own.replace(",", "")) for own in texts]
 
 
-def test_districts_and_fares_have_all_their_stations(quarter, series):
+def assert_reported(quarter, table, text):
+    """It names the dates of the `table`, and has their counts. Gives how many stations' it has."""
+    after, before = (table.schema.metadata[key].decode() for key in (b"after_dates", b"before_dates"))
+    assert re.findall(r"\d{4}-\d\d-\d\d", text)[:4] == [after[:10], after[-10:], before[:10], before[-10:]]
+    total = quarter.without_the_outages_weekday(table).sides(table, "fare").sum()
+    steady = re.search(rf"(?:input|period) has {NUMBER} \w+, after {NUMBER}", text)
+    figures = steady.groups()[::-1] if steady else re.search(rf"from {NUMBER} to {NUMBER} \[", text).groups()
+    assert numbers(figures) == pytest.approx(total, abs=0.51) and "empty cell" not in text
+    truth = quarter.sides(table, "station", [quarter.outage.station])
+    found = re.findall(rf"(Stop \d\d|Quay|Newtown) has [^.]*?from {NUMBER} to {NUMBER}", text)
+    for name, *figures in found:
+        assert numbers(figures) == pytest.approx(truth.loc[name], abs=0.51)
+    return len(found)
+
+
+def test_the_report_has_the_dates_and_figures_of_the_table(quarter, series):
+    assert sum(assert_reported(quarter, asked(own, by="station"), what_changed(own)) for own in series)
+
+
+def test_the_command_a_later_input_and_a_copy_have_them_too(cluster, quarter, series, tmp_path):
+    table, dark = asked(series[2], by="station"), [quarter.outage.station]
+    assert run_json("changes", series[2].path, "--by", "station") == table.to_pylist()
+    of_input = asked(series[1], data=quarter.source, by="station", cluster=cluster, **period(35))
+    assert len(assert_counted(of_input, quarter.sides(of_input, "station", dark))) <= 4
+    of_a_copy = asked(series[-1].strip(tmp_path / "copy"), by="station")
+    rows = (
+        of_a_copy.to_pandas().set_index("label")[["before", "after"]].drop([WITHHELD, None], errors="ignore")
+    )
+    assert len(rows) > 12
+    assert rows.to_numpy() == pytest.approx(
+        quarter.sides(of_a_copy, "station", dark).loc[rows.index].to_numpy()
+    )
+
+
+@pytest.fixture(scope="module")
+def page_of(cluster, cluster_folder, tmp_path_factory):
+    token = cluster.add_token("viewer", "viewer")
+    with Gateway(cluster_folder, tmp_path_factory.mktemp("gateway")) as gateway:
+        yield lambda result, page: gateway.request(
+            "GET", f"/jobs/{result.summary.job}/{page}", token
+        ).body.decode()
+
+
+def test_the_gateways_pages_have_them_too(quarter, series, page_of):
+    for result in series[-2:]:
+        table, page = asked(result, by="station"), page_of(result, "changes?by=station")
+        after, before = (table.schema.metadata[key].decode() for key in (b"after_dates", b"before_dates"))
+        assert all(f"{own[:10]} to {own[-10:]}" in page for own in (after, before))
+        truth = quarter.sides(table, "station", [quarter.outage.station])
+        cells = re.findall(rf"<bdi>([^<]+)</bdi></td>\s*<td[^>]*>{NUMBER}</td>\s*<td[^>]*>{NUMBER}<", page)
+        rows = {name: numbers(own) for name, *own in cells if name != "(all together)"}
+        assert np.sum(list(rows.values()), axis=0) == pytest.approx(truth.sum(), abs=len(rows) / 2)
+        assert all(
+            own == pytest.approx(truth.loc[name], abs=0.51) for name, own in rows.items() if name != WITHHELD
+        )
+        report = html.unescape(re.sub("<[^>]+>", "", page_of(result, "report")))
+        assert_reported(
+            quarter, table, " ".join(report.split("What changed")[1].split("Overview")[0].split())
+        )
+
+
+def test_districts_fares_and_weekdays_have_all_their_stations(quarter, series):
     for result in series:
-        for by, more in (("district", {"lookup": LOOKUP}), ("fare", {})):
-            table, dark = asked(result, by=by, **more), quarter.outage
-            has_it = str(dark.start.date()) in table.schema.metadata[b"after_dates"].decode()
-            is_out = (quarter.taps.station == dark.station) & (
-                quarter.taps.time.dt.day_of_week == dark.start.day_of_week
-            )
-            rest = Quarter(**vars(quarter) | {"taps": quarter.taps[~(is_out & has_it)]})
-            assert not assert_counted(table, rest.sides(table, by))
+        for by, more in (("district", {"lookup": LOOKUP}), ("fare", {}), ("weekday", {})):
+            table = asked(result, by=by, **more)
+            assert not assert_counted(table, quarter.without_the_outages_weekday(table).sides(table, by))
+
+
+def test_hours_are_counted_on_the_days_on_which_the_clocks_had_them(quarter, series):
+    for result in series:
+        table = asked(result, by="hour")
+        truth = quarter.without_the_outages_weekday(table).sides(table, "hour").drop("1")
+        assert_counted(table.filter(np.array(table["label"].to_pylist()) != "1"), truth)
+
+
+def test_components_add_up_to_the_total_and_to_all_that_a_tracked_week_observed(quarter, series):
+    for result in series:
+        table = asked(result, by="component")
+        rows = table.to_pandas().dropna(subset="label")
+        total = quarter.without_the_outages_weekday(table).sides(table, "fare").sum()
+        assert [rows.before.sum(), rows.after.sum()] == pytest.approx(list(total), abs=1)
+    with warnings.catch_warnings(action="ignore"):
+        tracked = track(series).to_pandas()
+    for (since, until), own in tracked.groupby(["since", "until"]):
+        count = quarter.taps.date.between(str(since), str(until)).sum()
+        assert own.weight.isna().any() or own.weight.sum() / own.share.sum() == pytest.approx(count, abs=1)
 
 
 @pytest.mark.parametrize(("mode", "by"), [("district", "district"), ("station+exit", "route")])
@@ -165,6 +259,12 @@ def test_what_is_beside_a_model_or_an_anomaly_is_counted(quarter, series):
         table.to_pandas().set_index("district").observed.to_dict()
         == quarter.count(dates, "district").to_dict()
     )
+    with warnings.catch_warnings(record=True, action="always") as notes:
+        table = expected(series[0], ["station"], beside=quarter.taps[[*quarter.taps][:5]], **period(42))
+    counts = quarter.count([str(at(day).date()) for day in range(42, 49)], "station")
+    rows = table.to_pandas().set_index("station").observed
+    rest = sum(numbers(re.findall(rf"leaves out {NUMBER}", " ".join(str(own.message) for own in notes))))
+    assert (rows == counts.reindex(rows.index, fill_value=0)).all() and rows.sum() + rest == counts.sum()
     assert found
     for own in found:
         day, station = own.labels.get("weekday"), own.labels["station"]

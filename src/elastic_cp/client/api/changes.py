@@ -33,7 +33,7 @@ from elastic_cp.errors import STALL_TIMEOUT_S, ElasticError, InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, HOURS_A_DAY
 from elastic_cp.tensor.sums.tables import HOUR
 
-COMPONENT, LISTED = "component", "listed"
+COMPONENT, LISTED, NEW_PATTERNS = "component", "listed", "(new patterns)"
 AFTER_DATES, BEFORE_DATES = "after_dates", "before_dates"
 """Keys of the table's metadata, each with its dates joined by commas."""
 LEAST_CHANGE, SURE_CHANGE = "least_change", "sure_change"
@@ -207,6 +207,9 @@ def _table(result: Result, counts: Counted, by: str, mode: str, shown: Shown) ->
         row = {"label": WITHHELD, **(rest if shown.is_whole else {}), LISTED: shown.has_changed}
         at = int(np.count_nonzero(found.listed & is_shown)) if shown.has_changed else len(table)
         table = pa.concat_tables([table[:at], pa.Table.from_pylist([row], table.schema), table[at:]])
+    if by == COMPONENT and by not in result.modes and (new := counts.divided.unexplained):
+        row = {"label": NEW_PATTERNS, "before": 0.0, "after": new, LISTED: True}
+        table = pa.concat_tables([pa.Table.from_pylist([row], table.schema), table])
     total = found.shared
     if not (total or pc.any(table[LISTED]).as_py()):
         total = found.total if found.total.listed else counts.compared(None).total

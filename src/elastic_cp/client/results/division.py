@@ -5,7 +5,7 @@ that overlap then take some of each other's counts. One linear solve for each we
 of Fisher scoring from the earlier weeks' division. See journal/sums-in-results.md.
 
 Rules:
-- Cells that have gained far more than any growth of the patterns gives are set apart, as a new pattern.
+- Where cells have gained far more than the patterns' growth gives, the excess is set apart as a new pattern.
 - Cells that have lost far more, as at a closed station, count for their own components and move no others.
 """
 
@@ -146,23 +146,28 @@ def divided(
     usual = np.einsum("ws,sr->wr", main.times, main.attributed((main.usual * (signs[0] == 0))[None])[0])
     fitting = main.attributed(main.counts * (signs[0] == 0)).sum(axis=1)
     scales = np.divide(growth * usual, fitting, out=np.zeros(fitting.shape), where=fitting > 0)
+    due = main.due(growth[0]) * (signs[0] > 0)
+    new = float((main.counts[0] * (signs[0] > 0) - due).sum())
+    one_card = uncounted * worth + sum(
+        own.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0.0) for own in sides.busiest
+    )
+    new *= bool(new >= LEAST_NEW * main.counts[0].sum() + one_card)
     sums = np.zeros((len(sides.weeks), rank))
     for slot in np.flatnonzero(main.times[0]):
         own, sign = sides.slots == slot, signs[0][slot]
         values = main.kept.values[own].reshape(-1, len(sign))
         sums[own] = (values * (sign == 0)) @ main.shares[slot] * scales[sides.weeks[own]]
-        sums[own] += (values * (sign < 0)) @ main.shares[slot]
+        is_new = ((sides.weeks == 0) & main.kept.observed)[own, None] & (sign > 0) & bool(new)
+        sums[own] += (
+            np.where(is_new, due[slot] / main.times[0, slot], values * (sign != 0)) @ main.shares[slot]
+        )
     inflation = np.average((variances * usual).clip(worth), axis=0, weights=main.times.sum(axis=1) + 1e-9)
-    new = ((main.counts[0] - main.due(growth[0])) * (signs[0] > 0)).sum()
-    one_card = uncounted * worth + sum(
-        own.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0.0) for own in sides.busiest
-    )
     return Divided(
         sums.T,
         sums.T * inflation[:, None],
         np.broadcast_to(main.kept.observed, sums.T.shape),
         _covered(sides, main),
-        float(new) if new >= LEAST_NEW * main.counts[0].sum() + one_card else 0.0,
+        new,
         _changed(parts, growth, worth, tables, one_card),
     )
 

@@ -15,8 +15,9 @@ LEAST_OVERLAP = 0.9
 """Bhattacharyya's coefficient of the two labels' hours, and of their labels in each other mode."""
 
 
-def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[Patterns]]:
-    """The new label's counts and rows are moved to the old one."""
+def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[Patterns], Array]:
+    """The new label's counts and rows go to the old one. Also gives each component's part at such labels."""
+    parts = np.zeros(len(patterns[0].weights))
     for axis in (axis for axis in sides.sums.labels if axis not in TIME):
         for old, new in _successions(sides, axis):
 
@@ -36,7 +37,8 @@ def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[
                 own._replace(rows={**own.rows, axis: moved(own.rows[axis], 0)}) if axis in own.rows else own
                 for own in patterns
             ]
-    return sides, patterns
+            parts = parts + patterns[0].rows[axis][old] if axis in patterns[0].rows else parts
+    return sides, patterns, parts
 
 
 def _successions(sides: Sides, axis: str) -> list[tuple[int, int]]:
