@@ -70,6 +70,18 @@ def test_a_date_that_no_label_observed_is_not_named(cluster):
     assert (rows_of(table).after.sum(), rows_of(table).before.sum()) == (after, before / 2)
 
 
+def test_a_copy_marks_the_station_that_had_an_outage(cluster, tmp_path):
+    outage = Outage("Stop 03", at(1, 6), at(1, 11))
+    result = fit(outage.taken_from(week(0)), 1, modes=MODES, unknown=outage.listed, cluster=cluster)
+    assert result.strip(tmp_path / "copy").report().read_text().count("outages aside") == 1
+
+
+def test_an_input_whose_last_date_is_left_out_is_not_called_whole(cluster):
+    later = weeks(3)[lambda own: own.time.between(at(7), at(20, 9))]
+    result = fit(later, warm_start=fit(week(0, cards=600), 1, modes=MODES, cluster=cluster), cluster=cluster)
+    assert "The rest of the input" in what_changed(result)
+
+
 def all_day(count):
     """Weeks with as many taps at night as by day."""
     taps = weeks(count, cards=1500)

@@ -57,6 +57,8 @@ def index(result: ResultFolder, mode: str, sums: Sums | None, filling: Filling) 
         rows = Labels.from_strings(label_tables.texts_of(labels)).positions_in(sums.labels[mode])
         totals = np.append(np.asarray(sums.over(mode)), 0)[rows]
         by_hour = np.vstack([_by_hour(result, sums, mode), np.zeros(HOURS_A_DAY)])[rows]
+        if result.summary.omitted_modes and (table := sums.table(mode)) and table.unknown is not None:
+            is_filled |= np.append(table.unknown, False)[rows]  # A copy has no list of its outages.
     else:
         is_filled |= amounts @ filling.by_component > LEAST_FILLED * totals
     entries, shown = [], shown_as(result, mode, labels)

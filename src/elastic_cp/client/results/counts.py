@@ -173,14 +173,11 @@ class Counted:
             raise CannotTell("components are compared only under the poisson loss without a ridge")
         self.compared(None)  # Refuses sides that share no day.
         how = self.worth or 1.0, self.tables, MOST_OF_A_CARD * self.needs_cards
-        sides, patterns, moved = renamed.joined(self.sides, self.patterns)
+        sides, patterns = renamed.joined(self.sides, self.patterns)
         found = divided(sides, patterns, *how)
         if len(self.patterns) > 1 and (found.is_changed.any() or found.unexplained):
             # The later fit has drawn its components anew, so only the earlier patterns tell their sizes.
             found = divided(sides, patterns[:1], *how)._replace(is_changed=found.is_changed)
-        found = found._replace(
-            is_changed=found.is_changed | (moved > 0.5)
-        )  # Its riders may as well have moved.
         ends, weights = self.fitted
         is_fitted = (
             [ends[0] <= day <= ends[-1] for day in sides.dates] if ends and sides.dates else sides.weeks > 0

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from elastic_cp.client.changes.verdict import MANY_LABELS
 from elastic_cp.client.results.division import FAR, LEAST_NEW, Patterns
 from elastic_cp.client.results.sides import Sides
 from elastic_cp.model.block import Array
@@ -15,10 +16,9 @@ LEAST_OVERLAP = 0.9
 """Bhattacharyya's coefficient of the two labels' hours, and of their labels in each other mode."""
 
 
-def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[Patterns], Array]:
-    """The new label's counts and rows go to the old one. Also gives each component's part at such labels."""
-    parts = np.zeros(len(patterns[0].weights))
-    for axis in (axis for axis in sides.sums.labels if axis not in TIME):
+def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[Patterns]]:
+    """The new label's counts and rows go to the old one. A few labels, such as fares, are left alone."""
+    for axis in (axis for axis, size in sides.sums.sizes.items() if axis not in TIME and size >= MANY_LABELS):
         for old, new in _successions(sides, axis):
 
             def moved(cells: Array, at: int, old: int = old, new: int = new) -> Array:
@@ -37,8 +37,7 @@ def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[
                 own._replace(rows={**own.rows, axis: moved(own.rows[axis], 0)}) if axis in own.rows else own
                 for own in patterns
             ]
-            parts = parts + patterns[0].rows[axis][old] if axis in patterns[0].rows else parts
-    return sides, patterns, parts
+    return sides, patterns
 
 
 def _successions(sides: Sides, axis: str) -> list[tuple[int, int]]:
