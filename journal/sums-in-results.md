@@ -51,7 +51,7 @@ The last two run beside the writing of the cards' factor. At 94 million rows a c
 
 Each cell is divided by the components' shares of its rate. Overlapping patterns then take some of each other's counts, and one linear solve for each week undoes that. The solve also gives the variance. Its prior, that a component grows like the rest give or take 100%, matters only for patterns that the tables cannot tell apart, which get wide intervals.
 
-The price is accuracy. On four overlapping planted kinds of card, of which one doubled and one lost 70%, the counts were within 1.5% of the total from a division by cards, and the smallest was 11% off. Before, the nodes' division was within 0.5%, but it could leave out no cells and see no single week.
+The price is accuracy. On four overlapping planted kinds of card, of which one doubled and one lost 70%, the counts were within 1.5% of the total from a division by cards, and the smallest was 11% off, [mostly for another reason](bugs/components-were-divided-by-the-later-weights.md). Before, the nodes' division was within 0.5%, but it could leave out no cells and see no single week.
 
 Four things went wrong at first.
 

@@ -54,7 +54,7 @@ tests/cli/test_unobserved.py has eight kinds of gap under four kinds of time mod
 | `date_orders`, `first_index` | How dates and coordinates were read |
 | `unused_labels` | For signed factors, declared indices without an entry, in modes of up to 168 |
 | `typed_modes` | The modes whose columns held `integers` or `bytes`, for `erase` to read its lists by |
-| `common_labels` | By mode, the labels that ten riders use and that hold no long number, packed like `doubts` |
+| `common_labels` | By mode, the labels that ten riders use and that hold no long number, packed like `doubts`. A value above 1 [bounds what nine riders have there](ten-riders-on-each-side.md). |
 | `has_personal_times` | No rider had two times, so the dates are private. |
 | `erased_indices`, `erasure` | After `erase`: the first index and the size of a mode of coordinates, and a random mark |
 | `series` | In object storage, the suffix of the parts' names |

@@ -1,6 +1,6 @@
 # Hours that nobody observed were falls
 
-Status: fixed, but for the case under "Open".
+Status: fixed.
 Cases: analyst-5, -8, -12, -13, -19, -20, public-9, the pages' fault 1
 
 **Found by** model-run tests of 94699a4e.
@@ -20,6 +20,6 @@ Cases: analyst-5, -8, -12, -13, -19, -20, public-9, the pages' fault 1
 
 **Cost.** A fit without stations, lookups or pairs now loses the hours of every outage for all its labels. With many outages it may say "cannot tell". At first a station that is closed for good did that too, so an outage through all compared weeks marks nothing. Results that were exported before have no such marks.
 
-**Open.** If a station was dark throughout a cold fit by route, nothing knows its routes, so they read as new after the next warm start.
+The routes of a station that was dark throughout a cold fit [were mended later](what-still-read-as-a-change.md).
 
 **Test.** `tests/cli/test_what_is_compared.py` and `tests/cli/test_random_quarters.py`.

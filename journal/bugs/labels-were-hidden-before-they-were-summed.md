@@ -19,6 +19,6 @@ Cases: analyst-2, -3, -9, -14, -16, -18, gateway-10a, t2-3, t2-7, t2-10
 
 **Cost.** A table with a rare label loses a common one too. A district less its shown stations gives its withheld ones: that two exact sums can differ by one rider is a stated limit, and a fit by district gave as much before.
 
-**Open.** Nine riders who each tap over four times a day at one station pass for ten. In the table of a copy that lacks labels, the row for the rest has no figures. `expected --beside` still only notes the taps of a label or a group that the result lacks altogether. `assign` has no `--lookup`.
+**Open.** In the table of a copy that lacks labels, the row for the rest has no figures. `expected --beside` still only notes the taps of a label or a group that the result lacks altogether. `assign` has no `--lookup`.
 
 **Test.** `tests/cli/test_random_quarters.py` and `tests/cli/test_what_is_compared.py`.

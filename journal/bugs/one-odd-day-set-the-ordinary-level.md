@@ -1,6 +1,6 @@
 # One odd day set the ordinary level
 
-Status: fixed. K8 to K12 and K19 are open.
+Status: fixed. [K8 and K9](one-busy-card-was-an-anomaly.md), [K10 and K11](intervals-and-stated-sizes-lacked-the-shared-shift.md) and [K12](components-were-divided-by-the-later-weights.md) have their own entries. K19 is open.
 Cases: analyst-6, -7, -10, -11, -17
 
 **Found by** model-run tests of 94699a4e.

@@ -18,9 +18,7 @@ Cases: t8-1 to t8-5, t8-7, t8-8
 **What failed.** The bound of 4% alone did not mend the third: one hour, widened to seven, is 4.2% of a week.
 
 **Open.**
-- A result does not record whether its input went on after the period. So a last night that really had no service is left out, and the hour in which an input is cut counts as whole. A single week has no other night of that weekday, so its last night counts as it is.
-- The end of an outage that lasted over twelve weeks reads as a rise, if its column is no mode.
-- Without dates, a long outage of a column that is no mode reads as a fall again.
+- A result does not record whether its input went on after the period. So a last night that really had no service is left out. The hour in which an input is cut, and two kinds of long outage, [are mended](what-still-read-as-a-change.md).
 - `anomalies` with three baselines still goes by their median alone.
 
 **Test.** Eight tests in `tests/cli/test_what_is_compared.py`, from `test_a_last_night_that_is_shorter_than_the_weekends_is_counted` on. Each failed before.
