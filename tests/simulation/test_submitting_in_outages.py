@@ -133,3 +133,15 @@ def test_a_submission_that_waits_for_a_second_machine_to_join_says_so(is_alone):
         await waiting
 
     play(story, World(0, 3))
+
+
+def test_it_waits_for_one_no_longer_than_its_stall_timeout():
+    async def story(world):
+        for place in (away := followers(world)):
+            place.kill()
+        await asyncio.sleep(5)
+        await asyncio.wait_for(world.control.with_stall_timeout(10).until_assembled(), 13)
+        for place in away:
+            place.start()
+
+    play(story, World(0, 3))

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.simulation import users
-from tests.simulation.scenarios import play, stalled, training
+from tests.simulation.scenarios import followers, play, stalled, training
 from tests.simulation.test_full_disks import fill
 from tests.simulation.test_side_by_side import ENDLESS, LARGE, cancel_all, shared
 from tests.simulation.world import World
@@ -26,6 +26,22 @@ def test_a_sum_passes_a_stalled_job_and_those_that_wait_for_it(waiting):
         await world.control.cancel(job)
 
     play(story, World(0, 3))
+
+
+@pytest.mark.parametrize("waiting", [0, 2])
+def test_a_sum_passes_jobs_that_wait_for_a_second_machine(waiting):
+    async def story(world):
+        job = await training(world, exchanges=10**6, period_ms=2000)
+        (away := followers(world)[0]).kill()
+        await stalled(world, job, "two machines")
+        for _ in range(waiting):
+            await users.submit(world)
+        await asyncio.sleep(3)
+        await asyncio.wait_for(users.check_margin(world), 10)
+        away.start()
+        await world.control.cancel(job)
+
+    play(story, World(0, 2))
 
 
 @shared(12)

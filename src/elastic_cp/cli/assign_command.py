@@ -1,5 +1,6 @@
 """The command that says which components each label follows."""
 
+import contextlib
 import warnings
 from typing import Annotated, Any
 
@@ -8,7 +9,7 @@ from elastic_cp.cli import later_input
 from elastic_cp.cli import parameters as p
 from elastic_cp.cli.arguments import Argument, Option
 from elastic_cp.cli.clusters import Memory
-from elastic_cp.cli.job_display import watching
+from elastic_cp.cli.job_display import showing_stalls, watching
 from elastic_cp.cli.output import answer, answer_json, answer_table, say
 from elastic_cp.errors import STALL_TIMEOUT_S
 
@@ -46,7 +47,12 @@ def assign(
     if mode is None:
         mode = mode_to_assign(result)
         say(f"assigning the labels of {mode} (--mode chooses another)")
-    with watching(cluster) as on_status, warnings.catch_warnings(record=True) as notes:
+    connecting = showing_stalls(cluster) if cluster and inputs else contextlib.nullcontext()
+    with (
+        connecting as connected,
+        watching(cluster) as on_status,
+        warnings.catch_warnings(record=True) as notes,
+    ):
         found: Any = elastic_cp.assign(
             result,
             inputs or None,
@@ -61,7 +67,7 @@ def assign(
             multiline=multiline,
             allow_overlap=allow_overlap,
             count_rows=count_rows,
-            cluster=cluster,
+            cluster=connected,
             nodes=nodes,
             memory=memory,
             upload=upload,

@@ -357,6 +357,7 @@ class Control:
     async def until_assembled(self) -> None:
         """Waits out a start of the cluster, in which it would seem to have few nodes or none."""
         deadline, tell_at = now() + ASSEMBLY_PATIENCE_S, now() + STALLED_AFTER_S
+        timeout_at = tell_at + (math.inf if self._stall_timeout_s is None else self._stall_timeout_s)
         while True:
             try:
                 nodes = await self.ask_leader(ListNodes()) or ()
@@ -365,7 +366,8 @@ class Control:
                     raise
                 continue
             machines = {node.member.machine for node in nodes if node.alive}
-            if (len(machines) > 1 and not any(node.expected for node in nodes)) or now() > deadline:
+            has_enough = len(machines) > 1 or now() > timeout_at
+            if (has_enough and not any(node.expected for node in nodes)) or now() > deadline:
                 return
             if (
                 self.on_stall

@@ -425,7 +425,7 @@ class Allocation:
         others = [each for each in awake if each is not claim and not each.only_removes]
         if has_priority := claim.ticket.party.priority:
             others = _seen_with_priority(others, most)
-        if claim.loan and any(each.share and each.is_stalled for each in others):
+        if claim.loan and any((each.share or each.blames) and each.is_stalled for each in others):
             # A sum stores nothing, so it need not wait for stalled jobs, or for those that wait behind them.
             others = [each for each in others if each.loan or (each.share and not each.is_stalled)]
         large = [each for each in others if _is_large(each, most)]
