@@ -124,6 +124,8 @@ class Mirror:
                     )
                     for key in unknown:
                         self._remember(key, found.get(key))
+                    if len(found) < len(unknown):
+                        self._forget_deletions()
         return {key: entry for key in keys if (entry := self._listed[_prefix(key)].get(key))}
 
     async def listing(self, prefix: str) -> Mapping[str, Entry]:
@@ -190,6 +192,10 @@ class Mirror:
         self._voided_at, self._others = self.moment(), {}
         self._on_void()
 
+    def _forget_deletions(self) -> None:
+        """A job that is found missing may have been deleted since its page was read."""
+        self._others = {key: entry for key, entry in self._others.items() if not key.startswith("deleted/")}
+
     def _is_known(self, key: str) -> bool:
         return max(self._known_at.get(key, 0), self._listed_at[_prefix(key)]) > self._voided_at
 
@@ -211,6 +217,7 @@ class Mirror:
                 if self._known_at.get(key, 0) < began:  # Otherwise the listing's may be the older one.
                     _put(known, key, found.get(key))
             self._listed_at[prefix] = began
+            self._forget_deletions()
             self._known_at = {
                 key: at for key, at in self._known_at.items() if at > self._listed_at[_prefix(key)]
             }

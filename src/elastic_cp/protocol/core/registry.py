@@ -461,28 +461,43 @@ class Registry:
         return await self._transact("deleted/", plan)
 
     async def delete_jobs(
-        self,
-        jobs: Collection[str],
-        *,
-        only_ended: bool = False,
-        strays: Container[str] = (),
-        ticket: Ticket | None = None,
+        self, jobs: Collection[str], *, only_ended: bool = False, ticket: Ticket | None = None
     ) -> list[str]:
-        """JOBS_AT_ONCE at most. Returns those that are deleted, now or before. `strays` need no record."""
+        """JOBS_AT_ONCE at most. Returns those that are deleted, now or before."""
+        (deleted,) = await self.delete_each([(jobs, only_ended, ticket)])
+        if isinstance(deleted, InputError):
+            raise deleted
+        return deleted
 
-        async def plan(draft: _Draft) -> list[str]:
-            deleted = []
+    async def delete_each(
+        self, requests: Sequence[tuple[Collection[str], bool, Ticket | None]], strays: Container[str] = ()
+    ) -> list[list[str] | InputError]:
+        """Each has the arguments of `delete_jobs`, and all have one transaction. `strays` need no record."""
+
+        async def delete(
+            draft: _Draft, jobs: Collection[str], only_ended: bool, ticket: Ticket | None
+        ) -> InputError | None:
             for job in jobs:
                 record = await draft.read(f"jobs/{job}", JobRecord)
                 if (record.ended or not only_ended) if record else job in strays:
-                    await draft.require(ticket)
+                    try:
+                        await draft.require(ticket)
+                    except InputError as refusal:
+                        return refusal
                     draft.values |= {f"jobs/{job}": None, f"inputs/{job}/": None}
                     await draft.enter_as_deleted(job)
                     if record and (timing := record.erased().timing):
                         timings = await draft.read("timings", list[Timing]) or []
                         draft.values["timings"] = [*timings, timing][-REMEMBERED_TIMINGS:]
-                deleted += [job] * await draft.is_deleted(job)
-            return deleted
+            return None
+
+        async def plan(draft: _Draft) -> list[list[str] | InputError]:
+            refusals = [await delete(draft, *each) for each in requests]
+            # The pages are read last, so that they have every deletion which a missing record has shown.
+            return [
+                refusal or [job for job in jobs if await draft.is_deleted(job)]
+                for refusal, (jobs, _, _) in zip(refusals, requests, strict=True)
+            ]
 
         return await self._transact("deleted/", plan)
 

@@ -19,8 +19,9 @@ from elastic_cp.protocol.core.mirror import BATCH_BYTES, MIRRORED
 from elastic_cp.protocol.core.ports import Refused, Request
 from elastic_cp.protocol.core.records import JobRecord
 from elastic_cp.protocol.core.registry import JOBS_AT_ONCE, Registry, encode
-from elastic_cp.protocol.core.tasks import first, now
+from elastic_cp.protocol.core.tasks import now
 from elastic_cp.protocol.jobs import messages as m
+from elastic_cp.protocol.jobs.batches import Batches
 from elastic_cp.protocol.jobs.catalog import Catalog
 from elastic_cp.protocol.jobs.edits import existing
 
@@ -47,9 +48,8 @@ class JobService:
         """`candidates` gives a few nodes that would know the next leader."""
         self._registry, self._catalog = registry, catalog
         self._progress, self._candidates, self._until_awake = progress, candidates, until_awake
-        self._submitted: deque[tuple[m.Submit, int, asyncio.Future[JobRecord | None]]] = deque()
-        """Each with its size in the ledger."""
-        self._creating = asyncio.Lock()
+        self._submissions = Batches[m.Submit, JobRecord | None](self._create)
+        self._deletions = Batches[m.Delete, list[str]](self._delete_all)
         self._ends = deque([now()], ENDS_TO_WAIT_FOR)
 
     def note_end(self) -> None:
@@ -81,43 +81,22 @@ class JobService:
             size > bounds.VALUE_BYTES // 2 or label_files.bare_job(record) != record
         ):  # It would fail its batch.
             raise InputError("the job's record is too large for the ledger, or has labels")
-        created: asyncio.Future[JobRecord | None] = asyncio.get_running_loop().create_future()
-        self._submitted.append((request, size, created))
-        try:
-            async with self._creating:
-                while not created.done():
-                    await self._create_some()
-            if found := created.result():
-                return m.Admission.of(record, found)
-            return m.Admission("full", min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S))
-        finally:
-            created.cancel()
+        if found := await self._submissions.outcome(request, max(1 / JOBS_AT_ONCE, size / BATCH_BYTES)):
+            return m.Admission.of(record, found)
+        return m.Admission("full", min(max(1.0, now() - self._ends[0]), LONGEST_RETRY_S))
 
-    async def _create_some(self) -> None:
-        """Commits the oldest submissions together. If this is cancelled, the next caller takes them."""
-        while self._submitted[0][2].done():
-            self._submitted.popleft()
-        batch, size = list[tuple[m.Submit, asyncio.Future[JobRecord | None]]](), 0
-        for request, own_size, created in self._submitted:
-            size += own_size
-            if len(batch) == JOBS_AT_ONCE or (batch and size > BATCH_BYTES):
-                break
-            batch += [(request, created)] * (not created.done())
-        # A batch must not be written for clients who have gone.
-        gone = asyncio.wait([created for _, created in batch], return_when=asyncio.FIRST_COMPLETED)
-        records, tickets = [own.record for own, _ in batch], [own.ticket for own, _ in batch]
-        found: Any = await first(self._registry.create_jobs(records, tickets, bounds.most_unended), gone)
-        for (_, created), own in zip(batch, found, strict=True) if isinstance(found, list) else ():
-            if not created.done():
-                created.set_exception(own) if isinstance(own, InputError) else created.set_result(own)
+    async def _create(self, batch: list[m.Submit]) -> list[JobRecord | InputError | None]:
+        records, tickets = [own.record for own in batch], [own.ticket for own in batch]
+        return await self._registry.create_jobs(records, tickets, bounds.most_unended)
+
+    async def _delete_all(self, batch: list[m.Delete]) -> list[list[str] | InputError]:
+        strays = () if self._catalog.rollback.lost else self._catalog.strays()
+        return await self._registry.delete_each([(e.jobs, e.only_ended, e.ticket) for e in batch], strays)
 
     async def _delete(self, request: m.Delete) -> list[str]:
         catalog = self._catalog
         await catalog.changed.until(lambda: catalog.is_ready)
-        strays = () if catalog.rollback.lost else catalog.strays()
-        deleted = await self._registry.delete_jobs(
-            request.jobs, only_ended=request.only_ended, strays=strays, ticket=request.ticket
-        )
+        deleted = await self._deletions.outcome(request, max(1, len(request.jobs)) / JOBS_AT_ONCE)
         for job in deleted:  # Also again, for files that an upload has brought since.
             catalog.tell(JobRecord.of_deleted(job))
         return deleted
