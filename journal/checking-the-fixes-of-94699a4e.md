@@ -46,10 +46,10 @@ Second readers named these, and they stand: the simulator's checker of changes a
 These were read in the code or seen once, and none has a script.
 
 - **Fits.** `tied` and `average` said "converged" with stations of about three taps at 0.68 to 1.55 times their counts. The closing step and the cut of late passes have not run on dozens of machines.
-- **Input.** An inherited `--count-rows` counts the rows of a later table of counts. `assign` with outages gave a `count` of 5,966 for 5,542 taps. `predict` gives NaN for spellings that `score` matches. A lookup by a text column of dates is refused on a dataset.
-- **Erasures.** A fit that had loaded before a backup goes on after the restore without `reopen`. A warm start that is submitted before an erasure and runs after it has the rider in `previous/`. An add that is refused after an erasure can quote the rider's row.
+- **Input.** Four leads [have been followed](bugs/four-leads-about-later-input.md).
+- **Erasures.** A warm start that is submitted before an erasure and runs after it has the rider in `previous/`. An add that is refused after an erasure can quote the rider's row.
   A dataset that is begun again forgets which labels were taken out of its filters. An id that is glued to letters, as in `card700021.csv`, is not hidden.
-- **Restores.** The script marks nodes only after `tar`, so an interrupted restore has no marks. `weekly-fit` locks a folder that is open for reading, which NFS may refuse.
+- **Restores.** Those leads [have been followed](bugs/three-ways-past-a-restores-wait.md).
 - **The gateway.** A filter that differs from a withheld label only in case is refused, which confirms the guess. A client of `94699a4e` sends no ticket with `dataset delete`. Clients and gateways of different releases fail with misleading messages.
   One gateway that stayed up through a local cluster's restore never found the ledger again. A filter's riders under `--absent unknown` are counted without their values.
 - **Comparisons.** Without a mode of time, and with only one end named on a side, `anomalies` holds one week against four without a note. An outage of weight 0.9 that a fit passes over takes its days from all labels.
@@ -71,7 +71,5 @@ Five model-run tests of about half an hour each read these changes and tried the
 
 - Jobs wait without a bound for last copies, and nobody tried a frozen disk as their target. Once they waited 17 s for a dataset that had been deleted.
 - `shorten_the_list` may drop a job that a client restarts at that moment, by a reading of the code.
-- With `--equal-rows-are-usual`, a re-export with 3 to 8% late taps, or an overlap of four hours, counted twice.
-- An upgraded dataset without a key kept rows without a time from weeks that were refilled and dropped again: 1,420 for 1,400.
 - A lone ledger host needed 153 s to start after one burst of 40,000 keys.
 - Not tried: several ranges without their homes, and log links or `--unknown` under the new recovery.

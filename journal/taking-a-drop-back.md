@@ -15,6 +15,8 @@ None of the others was measured. Erasures filter these rows as they do any, and 
 
 **Wrong guess.** Reading the files again seemed enough under `--no-reverts` too. But the drop took the hashes by which old copies lose. So a copy now loses to an earlier file of the same add. A test that refilled in two steps then still differed by three rows, since the first step lacked the originals. Such an add is now refused, and names the file that it needs.
 
+A week in which a file had stored rows [waits for that file](bugs/a-refill-that-lacked-files-was-fitted.md).
+
 **Limits.** The refill reads every stored file that it names, however old. The outages of `--unknown` that the drop pruned must be given again.
 
 **The same word ends an unload**, where [counting cannot tell](bugs/ordinary-events-stopped-a-dataset.md) that the week is whole.

@@ -1,6 +1,6 @@
 # Three kinds of input that look like sound ones
 
-Status: open.
+Status: open, but for the late `--thousands`, about which an add now asks.
 Cases: K17, K18, K23
 
 **Found by** a model's reading of the journal and the manual, for the list of known bugs. The remedies below were weighed, and none was built.
@@ -16,4 +16,6 @@ Cases: K17, K18, K23
 - The missing day's test has one table in which a Wednesday has a fifth of its rows. A holiday gives the same bytes. Only daily deliveries hold more evidence, since all of the day's rows then lie in a later day's file. But a holiday Monday in a weekly file looks so too, and [partitions by date hide it](../nearly-empty-dates.md#sparing-a-date-whose-rows-are-not-all-late).
 - In the share's test, no machine has ever seen the share mounted, and nothing can be written to it. All that they can list is what a sound read-only folder of those files would give. So the user must say one thing more, and `--marker` is that word.
 
-**Tests.** Each is expected to fail: the last tests of `tests/upgrade/test_readers_of_datasets.py`, `tests/cli/test_nearly_empty_dates.py` and `tests/listing/test_false_declarations.py`.
+**A late `--thousands`** is now refused on such a dataset with values, until the add also says `--yes`. Only its owner knows whether the old files had `1.200`, and the dataset then remembers the option. A feed with decimal commas is so asked twice, once in its life. The last test of `tests/upgrade/test_readers_of_datasets.py` shows it, and an earlier one there now says the word.
+
+**Tests.** The other two are expected to fail: the last tests of `tests/cli/test_nearly_empty_dates.py` and `tests/listing/test_false_declarations.py`.

@@ -296,9 +296,10 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
     for attempt in itertools.count():
         try:
             answer, has_answered = getattr(_client(), operation)(**parameters), True
-            return (
-                answer | {"Body": _body(answer, url, "Range" in parameters)} if "Body" in answer else answer
-            )
+            answer |= {"Body": _body(answer, url, "Range" in parameters)} if "Body" in answer else {}
+            if not _is_cut(operation, answer):
+                return answer
+            trouble = "its answer ended within the headers"
         except exceptions.ClientError as error:
             status, trouble = error.response["ResponseMetadata"]["HTTPStatusCode"], str(error)
             code, has_answered = error.response["Error"].get("Code"), True
@@ -328,6 +329,15 @@ def ask(operation: str, url: str, **parameters: Any) -> Any:
             raise Stalled(f"{url}: the server is busy or away ({trouble})")
         time.sleep(random.uniform(0.5, 1) * min(_LONGEST_PAUSE_S, 0.1 * 2 ** min(attempt, 8)))
         _check()
+
+
+def _is_cut(operation: str, answer: Any) -> bool:
+    """Python's HTTP client takes a connection's end for that of the headers, and then finds an empty body."""
+    if operation not in ("head_object", "get_object"):
+        return operation.startswith(("list_", "create_", "upload_")) and len(answer) == 1
+    if answer.get("Body") or "transfer-encoding" in answer["ResponseMetadata"]["HTTPHeaders"]:
+        return False
+    return "ContentLength" not in answer or bool(answer["ContentLength"] and "ETag" not in answer)
 
 
 def _is_a_wrong_setting(error: Exception, left_s: float) -> bool:

@@ -230,3 +230,12 @@ def test_an_unloaded_week_is_back_with_its_rows(dataset, tmp_path, way):
     assert dataset.show().unloaded_weeks == (day(0),)
     dataset.add(again)
     assert (dataset.show().rows_by_day, dataset.show().unloaded_weeks) == (whole, ())
+
+
+@pytest.mark.parametrize("late", ["1", "01"])
+def test_a_late_correction_beats_a_later_repeat_where_nothing_reverts(add, tmp_path, late):
+    files = {"0": taps(0), "1": CORRECTIONS, "2": taps(0)[:80] + taps(2), "3": taps(0)[:20] + taps(3)}
+    for name in sorted(files, key=late.__contains__):
+        write(tmp_path / f"{name}.csv", files[name])
+        voids = add(tmp_path, reverts=False)
+    assert voids == add(write(tmp_path / "4.csv", taps(0)[:30])) == 50

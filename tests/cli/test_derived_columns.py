@@ -209,3 +209,30 @@ def test_numbers_match_in_any_spelling_and_rows_without_one_are_incomplete(store
     options = {"modes": ["card", "zone"], "lookup": {"stop": tmp_path / "zones.csv"}, "drop_incomplete": True}
     result = elastic_cp.fit(rows, 1, cluster=stored[1], **options)
     assert margins(result, "zone") == pytest.approx({"A": 2, "B": 2}, rel=0.01)
+
+
+@pytest.mark.parametrize("name", ["dates.csv", "dates.parquet"])
+def test_a_column_of_dates_can_be_looked_up_and_paired(stored, tmp_path, name):
+    cluster, rows = stored[1], journeys(10)
+    rows = rows.assign(day=rows["time"].dt.date)[["card", "station", "day"]]
+    rows.to_csv(tmp_path / name, index=False) if name.endswith("csv") else rows.to_parquet(tmp_path / name)
+    (dataset := cluster.dataset(name)).add(tmp_path / name, no_key=True, equal_rows_are_usual=True)
+    days = sorted(map(str, rows["day"].unique()))
+    calendar = pd.DataFrame({"day": days, "term": ["school"] * 6 + ["holiday"] * 4})
+    rows = rows.assign(term=rows["day"].astype(str).map(calendar.set_index("day")["term"]))
+    rows["station+day"] = rows["station"] + " → " + rows["day"].astype(str)
+    for source in (tmp_path / name, dataset):
+        for modes, where in [
+            (["card", "term"], None),
+            (["station", "term"], None),
+            (["card", "station"], "term=holiday"),
+            (["card", "station+day"], None),
+        ]:
+            words = {"modes": modes, "where": where} | (
+                {} if "+" in modes[1] else {"lookup": {"day": calendar}}
+            )
+            result = elastic_cp.fit(source, 1, cluster=cluster, **words)
+            kept = rows[rows["term"] == "holiday"] if where else rows
+            assert margins(result, modes[1]) == pytest.approx(dict(kept[modes[1]].value_counts()), rel=1e-3)
+    with pytest.raises(InputError, match=f"has no term for '{days[0]}'"):
+        elastic_cp.fit(dataset, 1, cluster=cluster, modes=["card", "term"], lookup={"day": calendar[1:]})

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from elastic_cp import anomalies, fit
+from elastic_cp import InputError, anomalies, assign, fit, verify
 from tests.cli.alike_weeks import MODES, Outage, at, period, week
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -48,3 +48,23 @@ def test_a_baseline_may_lack_a_long_mode_with_a_dark_label(cluster, tmp_path):
     result = fit(first, 1, cluster=cluster, modes=MODES, unknown=outage.listed, **period(0))
     baseline = fit(third, 1, cluster=cluster, modes=[mode for mode in MODES if mode != "station"])
     assert not anomalies(result, taps(1), ["fare"], baselines=[baseline], **period(7))
+
+
+def test_count_rows_holds_only_for_the_columns_that_it_was_said_of(cluster, tmp_path):
+    modes, words = ["card", "station"], {"cluster": cluster}
+    first, later = (week(number)[modes].assign(passengers=2) for number in (0, 1))
+    table = later.groupby(modes).size()
+    result = fit(first, 1, modes=modes, count_rows=True, **words)
+    assert fit(later, warm_start=result, **words).summary.total == len(later)
+    summed = fit(table.reset_index(name="count"), warm_start=result, **words)
+    assert summed.summary.total == len(later) and verify(summed, table.reset_index(name="count")).agrees
+    (dataset := cluster.dataset(tmp_path.name)).add(first, modes=modes, count_rows=True, no_key=True)
+    for use in (
+        lambda data, **more: fit(data, warm_start=result, **words, **more),
+        lambda data, **more: assign(result, data, summary=True, **words, **more),
+        lambda data, **more: dataset.add(data, equal_rows_are_usual=True, **more),
+    ):
+        use(later)
+        with pytest.raises(InputError, match="--count-rows"):
+            use(table.reset_index(name="size"))
+        use(table.reset_index(name="size"), count_rows=True)

@@ -13,7 +13,7 @@ from elastic_cp.client.pages import report
 from elastic_cp.client.results import remote
 from elastic_cp.errors import STALL_TIMEOUT_S
 from elastic_cp.protocol.access import drafts
-from tests.cli.buckets import loopback_bucket, proxy
+from tests.cli.buckets import front, loopback_bucket, proxy
 from tests.cli.running import TAP_MODES
 from tests.client.commuters import LABELS, WEIGHTS, matrices
 from tests.client.handmade import write_result
@@ -168,3 +168,18 @@ def test_keys_that_may_not_delete_are_refused_before_the_fit(bucket, monkeypatch
     before_each_request(monkeypatch, refuse)
     with pytest.raises(InputError, match="access denied"):
         remote.check_writable("s3://lake/undeletable")
+
+
+def test_an_answer_that_ends_within_its_headers_is_asked_for_again(bucket):
+    def answer(request):
+        status, headers, body = request.passed_on()
+        is_cut[key] = not is_cut.get(key := (request.method, request.path))
+        kept = {name: own for name, own in headers.items() if name.lower() == "etag"}
+        return (status, kept, b"") if is_cut[key] else (status, headers, body)
+
+    is_cut = {}
+    objects.put(url := "s3://lake/cut/a.csv", b"rows")
+    with front(answer):
+        assert [own["Key"] for own in objects._below("s3://lake/cut")] == ["cut/a.csv"]
+        assert objects.get(url) == b"rows"
+        assert objects.ask("head_object", url)["ContentLength"] == 4

@@ -66,3 +66,19 @@ def test_timestamps_as_labels(cluster, unit):
 def test_periods_outside_a_frame(cluster, form):
     data = form(frame(pd.period_range("2020-01", periods=20, freq="M")[CARDS]))
     assert (fit(data, 1, cluster=cluster).predict(data) > 0).all()
+
+
+@pytest.mark.parametrize(
+    ("cards", "asked"),
+    [
+        (["True", "False"], ["TRUE", "false"]),
+        (["Ash", "Elm"], ["ASH", "elm"]),
+        (
+            [str(uuid.UUID(int=2**127 + own)) for own in (1, 2)],
+            [(2**127 + own).to_bytes(16) for own in (1, 2)],
+        ),
+    ],
+)
+def test_a_label_is_known_in_the_spellings_that_another_week_may_have(cluster, cards, asked):
+    result = fit(frame(cards * 5 + cards[:1]), 1, cluster=cluster)
+    assert result.predict(frame(asked)).tolist() == result.predict(frame(cards)).tolist()

@@ -194,3 +194,25 @@ def test_a_week_of_which_only_sunday_is_kept_can_be_declared_whole(cluster, data
         inspect(dataset, cluster=cluster)
     dataset.add(tmp_path, refill=day(6))
     assert inspect(dataset, cluster=cluster).rows == 399
+
+
+@pytest.mark.parametrize("feed", WORDS)
+@pytest.mark.parametrize("is_gone", [False, True])
+def test_a_week_whose_refill_lacks_a_stored_file_is_not_fitted(cluster, dataset, tmp_path, feed, is_gone):
+    write(tmp_path / "bus.csv", taps(0, part="bus"))
+    rail = [write(tmp_path / f"rail-{number}.csv", taps(number)) for number in (0, 7)]
+    dataset.add(tmp_path, modes=STORED, **WORDS[feed])
+    dataset.drop(day(7))
+    dataset.add(rail, refill=day(0))
+    assert dataset.show().unloaded_weeks == (day(0),)
+    assert inspect(dataset, cluster=cluster, since=day(7)).rows == 200
+    with pytest.raises(InputError, match=f"lacks rows.*--refill {day(6)}"):
+        inspect(dataset, cluster=cluster)
+    dataset.add(rail, refill=day(6)) if is_gone else dataset.add(tmp_path)
+    assert inspect(dataset, cluster=cluster).rows == 600 - 200 * is_gone
+
+
+def test_a_period_with_dropped_days_is_told_how_to_take_the_drop_back(cluster, dataset, tmp_path):
+    dataset.add(write(tmp_path / "a.csv", taps(0) + taps(1)), modes=STORED, no_key=True, drop_before=day(1))
+    with pytest.raises(InputError, match=f"dropped before {day(1)}.*--refill {day(0)}"):
+        fit(dataset, 1, cluster=cluster, since=day(0), until=day(1))

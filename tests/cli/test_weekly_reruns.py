@@ -29,6 +29,7 @@ def test_a_second_run_starts_from_the_week_before_and_a_bad_one_changes_nothing(
     pq.write_table(taps(3).rename_columns({"tapped_at": "time"}), desk / "taps/week-3.parquet")
     statuses, (_, first, second, again) = zip(*(weekly(f"week-{n}") for n in (1, 1, 2, 2)), strict=True)
     assert statuses == (0, 0, 0, 0) and first["warm_start"] is None
+    assert (desk / "results/.lock").stat().st_mode & 0o666 == 0o666
     assert second["warm_start"]["job"] == again["warm_start"]["job"] == first["job"]
     assert again["job"] != second["job"]
     assert (desk / "results/latest").resolve().name == "2025-03-30"

@@ -1,10 +1,13 @@
 """The manual's steps for backup and restore, on clusters that hold a dataset."""
 
+import os
+import re
 import shutil
+import subprocess
 
 import pytest
 
-from elastic_cp import Cluster
+from elastic_cp import Cluster, InputError
 from elastic_cp.cluster import local
 from tests.cli.running import run
 from tests.cluster.machines import Machines
@@ -150,3 +153,36 @@ def test_what_a_disk_knows_of_erasures_outlasts_any_row_of_restores(tmp_path, be
         follow(1, DATA=data, BACKUP=backup, UNDO_ERASURES="yes" if name == "undo" else "no")
     assert sorted(each.name for each in (data / DATASET / "erasures").iterdir()) == carried
     assert not (data / "erasures").exists()
+
+
+def test_a_dataset_that_began_after_the_backup_is_not_begun_again_unasked(tmp_path):
+    feed, path, copy = write_feed(tmp_path / "feed", 1), tmp_path / "cluster", tmp_path / "copy"
+    try:
+        local.up(path, 2)
+        follow(2, CLUSTER=path, COPY=copy)
+        with Cluster(path) as cluster:
+            cluster.dataset("taps").add(list(feed.files), **feed.options)
+            cluster.dataset("taps").erase({"rider": RIDERS})
+        follow(3, CLUSTER=path, COPY=copy)
+        with Cluster(path) as cluster:
+            eventually(lambda: "nodes hold files of dataset" in " ".join(cluster.overview()[1]))
+            with pytest.raises(InputError, match="riders were erased") as refusal:
+                cluster.dataset("taps").add(list(feed.files), **feed.options)
+            cluster.delete(re.search(r"delete (dataset-\w+)", str(refusal.value))[1])
+            assert cluster.dataset("taps").add(list(feed.files), **feed.options).rows
+    finally:
+        local.down(path)
+
+
+def test_an_interrupted_restore_leaves_its_marks_and_the_receipts_come_at_the_next(tmp_path):
+    write_all(data := tmp_path / "data", BARE | {f"{DATASET}/1/tiles": b"rows"})
+    follow(0, DATA=data, BACKUP=(backup := tmp_path / "backup.tgz"))
+    write_all(data, {"nodes/0/files/dataset-2/erasures/1-a-b": b""})
+    cut = f'#!/bin/sh\n{shutil.which("tar")} "$@" && [ "$1" != --extract ]\n'
+    write_all(tmp_path, {"bin/tar": cut.encode()})
+    (tmp_path / "bin/tar").chmod(0o700)
+    with pytest.raises(subprocess.CalledProcessError):
+        follow(1, DATA=data, BACKUP=backup, PATH=f"{tmp_path}/bin{os.pathsep}{os.environ['PATH']}")
+    assert (data / "nodes/0/restored").is_dir() and (data / DATASET / "restored").is_dir()
+    follow(1, DATA=data, BACKUP=backup)
+    assert (data / "nodes/0/files/dataset-2/erasures/1-a-b").exists()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from elastic_cp.errors import InputError
 from elastic_cp.protocol.access.machine_removal import forget
 from tests.simulation import inputs, users
+from tests.simulation.dataset_users import Taps
 from tests.simulation.scenarios import finished, followers, play
 from tests.simulation.world import World
 
@@ -81,3 +82,14 @@ def test_files_in_a_riders_folder_are_known_to_a_later_leader_and_to_forget(monk
         gone.start()
 
     play(story, World(0, 7))
+
+
+def test_a_datasets_files_are_no_input_of_the_machines_that_once_had_them():
+    async def story(world):
+        await users.assembled(world)
+        await finished(world, await taps.add(sorted(taps.feed.files)[:2], upload=True))
+        record = await finished(world, await taps.fit())
+        assert not (await world.control.inputs(record)).by_holders()
+
+    taps = Taps(world := World(0, 4, 1))
+    world.run(story)

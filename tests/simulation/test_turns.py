@@ -185,3 +185,23 @@ def test_a_receipt_keeps_the_format_that_earlier_releases_read():
         assert {stored_format.HEADER.unpack_from(data)[1] for data in stored} == {4}
 
     play(story)
+
+
+def test_a_fit_that_had_loaded_before_the_backup_waits_for_the_word():
+    async def story(world):
+        await users.assembled(world)
+        await finished(world, await taps.add(sorted(taps.feed.files)[:2]))
+        fit = await taps.fit()
+        await world.when(written(lambda record: record.id == fit and record.layout))
+        for place in world.places:
+            place.kill()
+            put_back(place, contents(place))
+            place.start()
+        await asyncio.sleep(60)
+        assert not world.records[fit].ended
+        assert "dataset reopen" in (await users.progress(world, fit)).failure
+        await finished(world, await taps._submit((), {}, change=Change(dataset=NAME, reopens=True)))
+        assert (await finished(world, fit, 120)).state == "converged"
+
+    taps = Taps(world := World(0, 4, 1))
+    world.run(story)

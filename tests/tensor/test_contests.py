@@ -53,6 +53,8 @@ class Account:
                 reverted += bool(set(between) - self.lost - {stored[1]})
             reverted += is_back[-1]
             if self.reverts is False:
+                after_first = versions[versions.index(stored[1]) :] if stored else []
+                after_first = [own for own in after_first if versions.index(own) > versions.index(stored[1])]
                 returns = [
                     own in versions[:at] and len(set(versions[versions.index(own) : at])) > 1
                     for at, own in enumerate(versions)
@@ -62,6 +64,8 @@ class Account:
                     for own, *signs in zip(rivals, is_back, returns, strict=True)
                     if own is stored or not any(signs)
                 ]
+                if stored and any(own != stored[1] and own in dict(rivals).values() for own in after_first):
+                    rivals.remove(stored)
             if rivals:
                 self.stored[key] = rivals[-1]
                 winner = rivals[-1][1]

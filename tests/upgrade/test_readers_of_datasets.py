@@ -78,7 +78,8 @@ def test_a_later_file_is_compared_with_the_releases(release, tmp_path, clock, va
         if not is_sound:
             with pytest.raises(InputError, match="say --thousands"):
                 cluster.dataset("taps").add(file(4, clock, value))
-            cluster.dataset("taps").add(file(4, clock, value), thousands=".", settled_before="2025-03-03")
+            words = {"thousands": ".", "settled_before": "2025-03-03", "yes": True}
+            cluster.dataset("taps").add(file(4, clock, value), **words)
             cluster.dataset("taps").add(file(5, clock, value))
             assert fit(cluster.dataset("taps"), 1, cluster=cluster).summary.total == 180 * 1200
 
@@ -119,7 +120,6 @@ def test_the_hours_of_a_key_may_be_spelled_otherwise_than_the_release_stored_the
             dataset.add(files / "5.csv")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="three-inputs-that-cannot-be-judged")
 def test_a_late_mark_of_thousands_is_held_against_the_releases_values(release, tmp_path):
     def file(day):
         lines = (f"C{at},S{at % 3},2025-03-0{day} 06:{at:02}:04,1.200\n" for at in range(60))

@@ -161,8 +161,7 @@ class Headcounts:
         others = [own for own in named if own.strip().lower() != riders.source.lower()]
         others = others if options.modes else others[:1]
         options = replace(options, modes=(riders.source, *others)[:MOST_MODES], shape=None)
-        if record.unloaded and not (options.since or options.until):
-            mondays = (DAYS_A_WEEK * week - 3 for week in sorted(record.unloaded))
+        if (mondays := record.lacking_mondays) and not (options.since or options.until):
             days = (date_of(monday + day) for monday in mondays for day in range(DAYS_A_WEEK))
             options = replace(options, closed=tuple(days))
         key = record.id, record.version, enough, xxhash.xxh3_128_digest(msgspec.msgpack.encode(options))

@@ -121,6 +121,8 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
     found_date_order: bool = False
     """That order was found in an earlier input, and nobody stated it."""
     count_rows: bool = False
+    set_aside: tuple[str, ...] | None = None
+    """If `count_rows` was said of earlier input: that input's unused columns. It says nothing of others."""
     time_format: str | None = None
     missing: tuple[str, ...] | None = None
     """Replaces MISSING."""
@@ -207,6 +209,10 @@ class InputOptions(msgspec.Struct, frozen=True, kw_only=True):
             "reader_edition": READER_EDITION,
         }
         return msgspec.convert({**values, **own}, InputOptions)
+
+    def sets_aside(self, column: str) -> bool:
+        """Whether the user has said that it is not to be added up."""
+        return self.count_rows and (self.set_aside is None or column.lower() in self.set_aside)
 
     @property
     def order_column(self) -> str | None:

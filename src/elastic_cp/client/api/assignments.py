@@ -99,6 +99,7 @@ def assign(
         if data is None:
             return answer(fixed, 1 / float(loss.model_for(np.ones(()))))
         cluster = cluster or cluster_of_dataset(data)
+        said: dict[str, Any] = {"count_rows": True} if count_rows else {}  # Else the result's word holds.
         with temporary_jobs.deleted_if_failed(cluster, on_status) as watch:
             fitted = fit(
                 data,
@@ -116,7 +117,7 @@ def assign(
                 where=where,
                 multiline=multiline or fixed.summary.reading().multiline,
                 allow_overlap=allow_overlap,
-                count_rows=count_rows or fixed.summary.reading().count_rows,
+                **said,
                 upload=upload,
                 stall_timeout=stall_timeout,
                 on_status=watch,

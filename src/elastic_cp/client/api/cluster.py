@@ -226,7 +226,7 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
             warm.refuse_after_erasures(earlier, reading)
         if earlier and assigned:
             sayable = "multiline", "count_rows", "value", "since", "until", "closed", "unknown", "where"
-            own = {name: getattr(reading, name) for name in (*sayable, "allow_overlap")}
+            own = {name: getattr(reading, name) for name in (*sayable, "allow_overlap", "set_aside")}
             reading = msgspec.structs.replace(earlier.summary.reading(), **own)
         notes = public.notes_on(named, reading.modes, earlier)
         notes |= component_names.notes_on(values.get("names") or {}, earlier)

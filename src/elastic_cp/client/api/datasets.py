@@ -239,7 +239,7 @@ class Dataset:
             order=(record.options.order or BY_NAME) if record.schema.key else None,
             reverts=record.reverts,
             dropped_before=record.before,
-            unloaded_weeks=tuple(date_of(7 * week - 3) for week in sorted(record.unloaded)),
+            unloaded_weeks=tuple(map(date_of, record.lacking_mondays)),
             erased_in=record.erased_in or None,
             erased_rows=record.erased_rows.rows,
             rows_by_day={str(day): rows for day, rows in days.items()},

@@ -132,6 +132,10 @@ def summary_of_the_load(record: JobRecord) -> Summary:
     reading = (
         precedence.options_of_result(spec.options, stored.options, stored.schema) if stored else spec.options
     )
+    counts_rows = reading.count_rows and not layout.schema.value
+    unused = (*layout.schema.others, *filter(None, [stored and (stored.schema.value or "").lower()]))
+    aside = unused if counts_rows and unused else None  # With no such column, it was said of later ones.
+    reading = msgspec.structs.replace(reading, count_rows=counts_rows, set_aside=aside)
     riders = headcount.mode_of_riders(layout)
     return Summary(
         format=FORMAT,

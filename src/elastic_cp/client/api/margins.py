@@ -52,7 +52,7 @@ def later_reading(result: ResultFolder, stated: Options, multiline: bool, count_
                 f"--count-rows: {result.location} has the sums of {options.value!r}, which may not be "
                 "counts; if they are, say --value-is count to `anomalies` or to the fit"
             )
-        options = replace(options, count_rows=True, value=None)
+        options = replace(options, count_rows=True, set_aside=None, value=None)
     if stated.get("where") is not None:
         options = replace(options, where=filters_of_warm_start(own.where, options.where))
     require_lists(result, options)

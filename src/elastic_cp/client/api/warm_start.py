@@ -48,7 +48,7 @@ def reading_as(earlier: ResultFolder, given: Mapping[str, Any]) -> InputOptions:
     kept = [name for name in handed_on if given.get(name) is None]
     kept += ["found_date_order"] * ("date_order" in kept)
     if not (own.value or own.count_rows):
-        kept += ["value"] + ["count_rows"] * ("count_rows" not in given)
+        kept += ["value"] + ["count_rows", "set_aside"] * ("count_rows" not in given)
     if own.value_is is None and not own.count_rows and own.value in (None, before.value):
         kept.append("value_is")
     relisted = _plain(given.get("leave_out") or ())

@@ -28,6 +28,7 @@ from elastic_cp.tensor.input import zones
 from elastic_cp.tensor.input.columns.cells import BadCell
 from elastic_cp.tensor.input.columns.timestamps import local_seconds, time_labels
 from elastic_cp.tensor.input.formats.parquet_types import of_extension
+from elastic_cp.tensor.labelling.forms import loosest
 from elastic_cp.tensor.labelling.spellings import as_read, without_idle_zeros
 from elastic_cp.tensor.lookup import ABSENT, Lookup, lookup_of
 from elastic_cp.tensor.source import InputOptions
@@ -46,7 +47,8 @@ class RowsByLabel:
     def __init__(self, mode: str, factor: Factor, options: InputOptions) -> None:
         self._mode, self._factor, self._options = mode, factor, options
         self._label_type, self._was_asked = factor.label_type, False
-        self._lookup: Lookup | _Scan = _Scan(factor)
+        self._lookup: Lookup | _Scan = _Scan(factor, _comparable)
+        self._loose: Lookup | None = None
         self._matrix: Array | None = None
         self._filled_groups: set[int] = set()
         self._keeping = threading.Lock()
@@ -100,7 +102,7 @@ class RowsByLabel:
         if is_bytes(asked.type):
             # The fit took a column for hashes if any of its cells was not text.
             texts = text_array([cell.decode(errors="replace") for cell in asked.to_pylist()])
-            rows = self._rows_of_texts(as_hex(asked))
+            rows = self._rows(as_hex(asked))
             return np.where(rows == ABSENT, self._rows(texts), rows)
         if pa.types.is_timestamp(asked.type) or pa.types.is_time(asked.type):
             return np.asarray(np.max([self._rows(texts) for texts in _in_every_unit(asked)], axis=0))
@@ -109,7 +111,19 @@ class RowsByLabel:
         rows = self._rows_of_texts(texts := asked.cast(pa.string()))
         if len(unknown := np.flatnonzero(rows == ABSENT)):
             rows[unknown] = self._rows_of_texts(self._respelled(texts.take(as_arrow(unknown))))
+        if len(unknown := np.flatnonzero(rows == ABSENT)) and not self._options.labels_as_written:
+            loose = self._loose_rows(texts.take(as_arrow(unknown)))
+            rows[unknown] = np.where(np.isin(loose, rows), ABSENT, loose)
         return rows
+
+    def _loose_rows(self, texts: pa.Array) -> Array:
+        """As in `factor_files.matched`."""
+        if not is_text(self._label_type):
+            return self._rows_of_texts(loosest(texts))
+        with self._keeping:
+            if self._loose is None and not isinstance(self._lookup, _Scan):
+                self._loose = lookup_of(_loosely(self._factor.labels()))
+        return (self._loose or _Scan(self._factor, _loosely)).rows(_loosely(texts))
 
     def _dates(self, texts: pa.Array) -> pa.Array:
         if not len(texts) or pc.all(pc.match_substring_regex(texts, r"^\d{4}-\d\d-\d\d$")).as_py():
@@ -140,8 +154,8 @@ class RowsByLabel:
 class _Scan:
     """Finds rows as `RowLookup` does, by looking up each of the factor's labels among the asked ones."""
 
-    def __init__(self, factor: Factor) -> None:
-        self._factor = factor
+    def __init__(self, factor: Factor, spelled: Callable[[pa.Array], pa.Array]) -> None:
+        self._factor, self._spelled = factor, spelled
 
     def rows(self, labels: pa.Array) -> Array:
         if not len(labels):
@@ -150,7 +164,7 @@ class _Scan:
         asked, found = lookup_of(coded.dictionary), np.full(len(coded.dictionary), ABSENT)
 
         def match(first_row: int, own: pa.Array) -> None:
-            places = asked.rows(_comparable(own))
+            places = asked.rows(self._spelled(own))
             rows = np.flatnonzero(places != ABSENT)
             found[places[rows]] = first_row + rows
 
@@ -199,6 +213,10 @@ def _at(cells: pa.Table, modes: Sequence[RowsByLabel], value: Callable[[list[Arr
 
 def _comparable(labels: pa.Array) -> pa.Array:
     return labels.cast(pa.int64() if pa.types.is_signed_integer(labels.type) else pa.large_string())
+
+
+def _loosely(labels: pa.Array) -> pa.Array:
+    return _comparable(loosest(labels))
 
 
 def _in_every_unit(times: pa.Array) -> list[pa.Array]:

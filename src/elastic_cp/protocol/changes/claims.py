@@ -97,8 +97,10 @@ async def claim(view: View, name: str) -> DatasetRecord:
     earlier = await view.cluster.registry.dataset(name)
     if await change_ahead(view.cluster, view.writer.record):
         raise Recover
-    if earlier:
+    if earlier and earlier.exists:
         await later_versions.require_none(view, earlier)
+    else:
+        await later_versions.require_no_lost_erasures(view, name)
     may_follow = {view.epoch.job, earlier and earlier.claimed_by and earlier.claimed_by.job}
     salt = secrets.token_bytes(SALT_BYTES)  # A new dataset's, so that all epochs write with the same.
 

@@ -61,12 +61,12 @@ class Intent:
 
     @property
     def refilled_week(self) -> int | None:
-        """An unloaded one that the add says is whole again. The first date only takes a drop back,
+        """One that lacks files, and that the add says is whole. The first date only takes a drop back,
         unless its week has no other."""
         day, before = self.change.refills, day_of(self.claimed.before or date.min)
         is_said = day and (day_of(day) > before or day_of(day) == before == sunday_of(week_of(before)))
         week = int(week_of(day_of(day))) if day and is_said else None
-        return week if week in self.dataset.unloaded else None
+        return week if week in self.dataset.unloaded | self.dataset.unrefilled else None
 
     @property
     def repeats_erasures(self) -> bool:

@@ -3,6 +3,8 @@
 Only a version that comes from the ledger's is ever taken up: see `storage/saved_records.py`.
 """
 
+from elastic_cp.errors import InputError
+from elastic_cp.protocol.core.backup_folders import ID_PREFIX, RECEIPTS
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
 from elastic_cp.protocol.storage import saved_records
@@ -10,7 +12,7 @@ from elastic_cp.protocol.storage import saved_records
 
 async def require_none(view: View, dataset: DatasetRecord) -> None:
     """If the ledger's version is whole, the operator has given up the later ones."""
-    if not (dataset.exists and dataset.is_as_restored):
+    if not dataset.is_as_restored:
         return
     members = view.cluster.members
     listings = await saved_records.list_disks(view.down, members, dataset.id)
@@ -26,3 +28,15 @@ async def require_none(view: View, dataset: DatasetRecord) -> None:
     for which, find in (("a later", saved_records.later), ("an earlier", saved_records.earlier)):
         if await find(view.down, dataset, copies, present):
             raise Hindrance(f"{state}, and {which} one is being taken up from the disks")
+
+
+async def require_no_lost_erasures(view: View, name: str) -> None:
+    """Before a dataset begins. One that began after the backup has left neither its name nor its salt."""
+    for stray in (own for own in view.cluster.strays() if own.startswith(ID_PREFIX)):
+        listings = await saved_records.list_disks(view.down, view.cluster.members, stray)
+        if any(own.get(f"{stray}/{RECEIPTS}") for own in listings.values()):
+            raise InputError(
+                f"dataset {name} is not begun, since riders were erased from a dataset that the ledger has "
+                f"lost, as in a restore. Run `elastic-cp delete {stray}`. Then begin it with `dataset add`, "
+                "and repeat any erasures before its first fit"
+            )

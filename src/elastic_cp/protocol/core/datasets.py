@@ -258,6 +258,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Rows were dropped only from the first so many of the added files."""
     unloaded: dict[int, tuple[int, ...]] = {}
     """By week, the added files whose rows it lacks."""
+    unrefilled: dict[int, tuple[int, ...]] = {}
+    """By week, the files that had rows in it before a drop which was taken back, until they are read."""
     unloaded_rows: dict[int, int] = {}
     """By day, the rows that such a week had, until one of those files is read."""
     erased_in: int = 0
@@ -354,6 +356,11 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     def lacking(self) -> set[int]:
         """The added files that the unloaded weeks wait for."""
         return {number for own in self.unloaded.values() for number in own}
+
+    @property
+    def lacking_mondays(self) -> list[int]:
+        """Those of the weeks that wait for files."""
+        return [DAYS_A_WEEK * week - 3 for week in sorted({*self.unloaded, *self.unrefilled})]
 
     @property
     def claim_folder(self) -> str:

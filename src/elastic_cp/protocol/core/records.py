@@ -133,7 +133,7 @@ class Inputs(msgspec.Struct, frozen=True):
         """The files that lay on machines, by the machines that are known to have had them."""
         files, everywhere = dict[frozenset[str], list[InputFile]](), frozenset(self.seen_on)
         for source in self.sources:
-            if not (source.upload or objects.is_url(source.file.path)):
+            if not (source.upload or source.tiles or objects.is_url(source.file.path)):
                 holders = frozenset(source.machines) if source.machines else everywhere
                 files.setdefault(holders, []).append(source.file)
         return files

@@ -120,6 +120,8 @@ class Cluster:
     holds_back: Callable[[str], bool]
     is_ready_for: Callable[[str], Awaitable[bool]]
     """Both take a job, as in `jobs/erasing_again.py`."""
+    strays: Callable[[], list[str]]
+    """The jobs and datasets of which only the disks know."""
     unended: Mapping[str, JobRecord]
     """As the leader last knew them."""
     last_copies: LastCopies = field(default_factory=LastCopies)

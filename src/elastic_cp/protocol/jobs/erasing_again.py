@@ -1,4 +1,4 @@
-"""The leader repeats the erasures that a restore has undone. Until then, nobody begins to read that dataset.
+"""The leader repeats the erasures that a restore has undone. Until then, nobody reads that dataset.
 
 No disk can prove that it knows of them all, so after every restore readers also wait for `dataset reopen`.
 Nor does a job read or change a dataset whose disks show a restore, until the sweep has chosen its version.
@@ -65,9 +65,9 @@ class ErasingAgain:
         return Progress(epoch=0, phase=QUEUE_PHASE, why_waiting=why, failure=None if moves else why)
 
     def _opened_by(self, job: str) -> str | None:
-        """The dataset, if the job has yet to choose its version."""
+        """The dataset that the job reads. What it has loaded may have an erased rider too."""
         record = self._catalog.records.get(job)
-        if record is None or record.ended or record.layout or not (record.spec and record.spec.inputs):
+        if record is None or record.ended or not (record.spec and record.spec.inputs):
             return None
         return next((name for name in self._catalog.datasets if record.spec.inputs == (PREFIX + name,)), None)
 

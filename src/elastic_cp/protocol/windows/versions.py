@@ -24,7 +24,7 @@ from elastic_cp.tensor.input.unknown.declared import Unknown
 from elastic_cp.tensor.source import InputFile, InputOptions, Schema
 from elastic_cp.tensor.stored import precedence, schemas, unstored
 from elastic_cp.tensor.stored.batches import count_pieces
-from elastic_cp.tensor.stored.columns import Holding
+from elastic_cp.tensor.stored.columns import Holding, week_of
 
 
 def existing(name: str, dataset: DatasetRecord | None) -> tuple[DatasetRecord, VersionRead]:
@@ -92,6 +92,7 @@ def window_of(
     is_filtered = any(own.where or own.leave_out for own in (options, read.options))
     counts = unstored.for_job(read.counts, read.schema, schema, options, is_filtered=is_filtered)
     counts = replace(counts, uncounted=counts.uncounted | {UNDATED}) if skipped else counts
+    counts = replace(counts, dropped_before=day_of(dataset.before)) if dataset.before and by_week else counts
     return Inputs(sources, schema, dataset=replace(read, counts=counts)), options
 
 
@@ -118,12 +119,13 @@ def _period(dataset: Holding, options: InputOptions) -> range:
 
 def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: range | None) -> None:
     closed, first = set(map(day_of, options.closed or ())), day_of(dataset.before or date.min)
-    for monday in (7 * week - 3 for week in sorted(dataset.unloaded)):
+    for monday in dataset.lacking_mondays:
         days = [day for day in range(max(monday, first), monday + 7) if window is None or day in window]
         if not closed.issuperset(days):
             said = monday + 6 if days[0] == first else days[0]  # The first date only takes a drop back.
+            gone = "unloaded" if week_of(monday) in dataset.unloaded else "once dropped"
             raise InputError(
-                f"the week of {date_of(monday)} was unloaded from dataset {dataset.name}, and lacks rows. "
+                f"the week of {date_of(monday)} was {gone} from dataset {dataset.name}, and lacks rows. "
                 "Add its files again, with those that had its late rows. If a new export has brought it "
                 f"back, add that once more with --refill {date_of(said)}. "
                 "Or choose other dates with --since and --until. To go on without those rows, say "

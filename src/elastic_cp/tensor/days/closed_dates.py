@@ -146,9 +146,15 @@ def require_dates(
     else:
         has, rightly = f"only {few[missing[0]]:,} of the usual {usual:,} rows", "so few"
         advice += ", which keeps the rows. A dataset remembers that from an add"
+    advice = f"add the missing files or name another period, or if there rightly are {rightly}, say {advice}"
+    if missing[0] < (kept := seen.counts.dropped_before):
+        advice = (
+            f"the dataset was dropped before {date_of(kept)}. Name another period, or take that back: "
+            f"give its files to `dataset add` with --refill {first}"
+        )
     raise InputError(
         f"the input has {has} on {DAY_NAMES[first.weekday()]} {first}{more} between --since and --until; "
-        f"add the missing files or name another period, or if there rightly are {rightly}, say {advice}"
+        + advice
     )
 
 

@@ -22,16 +22,21 @@ class DayCounts(msgspec.Struct, frozen=True, array_like=True):
     """The rows before any filter, on the days for which that is known. None if the tensor's own tell."""
     uncounted: frozenset[int] = frozenset()
     """The days whose incomplete rows an earlier release dropped from a dataset."""
+    dropped_before: int = 0
+    """A dataset's first day, if it has dropped earlier ones."""
 
     def __bool__(self) -> bool:
-        return bool(self.incomplete or self.uncounted) or (self.unfiltered is not None)
+        return bool(self.incomplete or self.uncounted or self.dropped_before) or (self.unfiltered is not None)
 
     def __or__(self, other: "DayCounts") -> "DayCounts":
         if not (self and other):
             return self or other
         are_known = [own for own in (self.unfiltered, other.unfiltered) if own is not None]
         rows = functools.reduce(added, are_known) if are_known else None
-        return DayCounts(added(self.incomplete, other.incomplete), rows, self.uncounted | other.uncounted)
+        first = max(self.dropped_before, other.dropped_before)
+        return DayCounts(
+            added(self.incomplete, other.incomplete), rows, self.uncounted | other.uncounted, first
+        )
 
 
 def last_usual_day(rows_by_day: Mapping[int, int], today: int) -> int:

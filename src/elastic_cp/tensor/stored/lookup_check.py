@@ -22,9 +22,11 @@ class LookupCheck:
         options: InputOptions,
         column_of: Callable[[Mode], int | None],
         labels_of: Callable[[Mode, Labels], Labels],
+        shown: Callable[[Mode, Labels], object],
         lists: Mapping[int, Labels],
     ) -> None:
         self._options, self._labels_of, self._lists = options, labels_of, lists
+        self._shown = shown
         columns = {
             own: column_of(own) for own in (*schema.modes, *schema.filters) if len(own.derived_from) == 1
         }
@@ -53,4 +55,4 @@ class LookupCheck:
 
     def _refuse(self, mode: Mode, labels: Labels, gaps: Array, used: Array) -> None:
         if len(lacking := used[gaps[used]]) and (lookup := lookups.giving(mode.source, self._options.lookup)):
-            raise InputError(lookup.lacking(labels.take(lacking[:1]).to_list()[0], mode.source))
+            raise InputError(lookup.lacking(self._shown(mode, labels.take(lacking[:1])), mode.source))

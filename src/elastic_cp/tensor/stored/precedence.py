@@ -75,7 +75,8 @@ def options_of_add(
     in_effect = replace(stored, value=columns.value, count_rows=columns.value is None)
     _refuse_differences(name, given, in_effect, set(given.__struct_fields__) - free)
     own = {field: getattr(given, field) for field in (*CONSENT, "unknown")}
-    return replace(_completed(given, stored), **own)
+    set_aside = columns.unstored or None if stored.count_rows and not given.count_rows else None
+    return replace(_completed(given, stored), set_aside=set_aside, **own)
 
 
 def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema) -> InputOptions:
@@ -86,7 +87,7 @@ def options_to_keep(options: InputOptions, stored: InputOptions, columns: Schema
     if given := options.unknown:
         matched(columns, options)  # A list that no fit could use is refused before it is kept.
     options = replace(options, unknown=list_union.of_add(stored.unknown, given, columns, options))
-    options = replace(options, zone_rules=None)
+    options = replace(options, zone_rules=None, set_aside=None)
     consent = {field: getattr(options, field) or getattr(stored, field) for field in CONSENT}
     return replace(options, modes=options.modes or tuple(mode.source for mode in columns.modes), **consent)
 
@@ -128,7 +129,7 @@ def options_of_job(
     return replace(
         options,
         modes=given.modes or tuple(map(usual_mode, columns.modes)),
-        value=None if options.count_rows else columns.value,
+        value=None if options.sets_aside(columns.value or "") else columns.value,
         order=stored.order_column,  # Files have no adds, so the result's later input goes by name.
         found_date_order=False,
         where=tuple(where),

@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.tensor.arrays import as_arrow, text_array
-from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY
+from elastic_cp.tensor.days.calendar import CLOCK_PARTS, PARTS_OF_A_DAY, date_of
 from elastic_cp.tensor.input.columns import date_column
 from elastic_cp.tensor.input.columns.agreement import Found, merge_schemas
 from elastic_cp.tensor.input.columns.choice import choose_schema
 from elastic_cp.tensor.input.columns.derived import with_derived
+from elastic_cp.tensor.input.columns.timestamps import DAY_S
 from elastic_cp.tensor.input.formats.table import Chunk, Table
 from elastic_cp.tensor.input.lookups import Lookup
 from elastic_cp.tensor.input.unknown.declared import Unknown
@@ -164,8 +165,9 @@ def for_job(name: str, columns: Schema, options: InputOptions) -> Schema:
 
 
 def _without_rows(options: InputOptions) -> InputOptions:
-    """With lookups that know the sample's label."""
-    cells = ([[_SOME_LABEL]] * (1 + len(own.gives)) for own in options.lookup)
+    """With lookups that know the sample's label and date."""
+    known = [_SOME_LABEL, str(date_of(_SOME_TIME_S // DAY_S))]
+    cells = ([known] * (1 + len(own.gives)) for own in options.lookup)
     return replace(
         options, lookup=tuple(Lookup.of(own.column, own.gives, next(cells)) for own in options.lookup)
     )

@@ -194,17 +194,25 @@ class Question(msgspec.Struct, frozen=True, dict=True):
     def paired(self, mode: Mode, halves: Iterable[tuple[Array, Labels]]) -> tuple[Array, pa.Array]:
         """Takes each row's code and the labels by code for both of its columns, and gives its own."""
         both = zip(halves, self.sources_of(mode), strict=True)
-        return derived.paired(
-            *((codes, derived.spelled(labels.to_arrow(), own, self.options)) for (codes, labels), own in both)
-        )
+        ends = ((codes, derived.as_labels(_cells(labels, own), own)) for (codes, labels), own in both)
+        return derived.paired(*((codes, derived.spelled(*own, self.options)) for codes, own in ends))
 
     def labels_of(self, mode: Mode, stored: Labels) -> Labels:
         """From those of its one column. They differ if it is looked up."""
         if not mode.derived_from:
             return stored
-        return Labels.from_arrow(
-            derived.of_stored(mode, stored.to_arrow(), self.sources_of(mode)[0], self.options)
-        )
+        column = self.sources_of(mode)[0]
+        return Labels.from_arrow(derived.of_stored(mode, _cells(stored, column), column, self.options))
+
+    def first_of(self, mode: Mode, stored: Labels) -> object:
+        """The first of its one column's labels, as a lookup's table would have it."""
+        column = self.sources_of(mode)[0]
+        return derived.as_labels(_cells(stored, column), column)[0][0].as_py()
+
+
+def _cells(labels: Labels, column: Mode) -> pa.Array:
+    """Quarters become seconds."""
+    return as_arrow(labels.values * QUARTER_S) if column.time_part else labels.to_arrow()
 
 
 class Window:
@@ -256,7 +264,12 @@ class Window:
             has_values=bool(question.schema.value),
         )
         self._lookups = LookupCheck(
-            question.schema, question.options, question.column_of, question.labels_of, self.lists
+            question.schema,
+            question.options,
+            question.column_of,
+            question.labels_of,
+            question.first_of,
+            self.lists,
         )
         self._darkness = darkness_of(question.schema, question.options) if question.options.unknown else None
         self._sifts_rows = bool(self._darkness or None in question.sifted or question.sifted_pairs)
@@ -527,7 +540,7 @@ class Window:
     def _wanted(self, name: str, labels: Labels) -> Array:
         question, options = self.question, self.question.options
         mode = replace(next(own for own in question.stored.modes if own.name == name), clock_column=None)
-        cells = as_arrow(labels.values * QUARTER_S) if mode.time_part else labels.to_arrow()
+        cells = _cells(labels, mode)
         if labels.text is None or (is_label := np.diff(labels.values) > 0).all():
             is_kept, seen = selection.kept(mode, cells, question.schema, options)
         else:  # No list has the reserved text, whatever its hash.

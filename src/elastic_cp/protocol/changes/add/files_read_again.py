@@ -5,12 +5,15 @@ Rules:
 - A row that is no longer stored must still supersede its key. So beside a file whose rows are to be stored,
   each later file that may have such a row is read again. With `--order COLUMN` no file is later, so only
   those that are known to have superseded some of its rows are.
+- Under `--no-reverts`, so is a file before a late one, if it has lost rows to a file after that.
 - A week is back once those files are read, once other files have given each day as many rows as it had, or
   on the user's word.
 - After a drop is taken back, each file is read again when it is next named, for its rows of those days.
+  A week in which it had stored rows waits for that, or for the user's word.
 - So it is after `--settled-before`, for the hashes of its rows that have lost.
 """
 
+from bisect import bisect
 from collections.abc import Collection, Mapping, Sequence
 from datetime import date
 from itertools import product
@@ -57,7 +60,16 @@ def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple
         if own.undated_day is None and not has_key and _may_lack_undated(dataset, at, own, day_of(first)):
             last = sunday_of(max(own.weeks or [0])) if any(own.weeks or ()) else end
             added[at] = replace(own, undated_day=min(last, end - 1))
-    return replace(dataset, before=first), replace(notes, added=tuple(added))
+    weeks = {
+        week
+        for own in added
+        for week in own.weeks or ()
+        if week_of(day_of(first)) <= week <= week_of(end - 1)
+    }
+    unread = {week: tuple(at for at, own in enumerate(added) if week in (own.weeks or ())) for week in weeks}
+    return replace(dataset, before=first, unrefilled=dataset.unrefilled | unread), replace(
+        notes, added=tuple(added)
+    )
 
 
 def unguarded(notes: Notes, old: DatasetRecord, new: DatasetRecord) -> Notes:
@@ -134,14 +146,21 @@ def to_read(
             f"row, so it cannot tell which rows they correct. {way}; "
             "or say --allow-overlap if the rows that are gone correct none"
         )
-    return sorted(restored | unhashed | (rivals.keys() & given))
+
+    def may_be_repeated(own: Added) -> bool:
+        """By a file that would then beat a late correction of it."""
+        late = paths[(place := bisect(paths, own.place)) : place + 1]
+        return any(path < added[rival].place for path in late for rival in own.lost_to or ())
+
+    repeated = {at for at in given if dataset.reverts is False and may_be_repeated(added[at])}
+    return sorted(restored | unhashed | repeated | (rivals.keys() & given))
 
 
 def _require_the_corrected(dataset: DatasetRecord, added: Sequence[Added], given: Collection[int]) -> None:
     """The drop took their hashes, so only their rows tell an old copy from a correction."""
     first = week_of(day_of(dataset.before or date.min))
-    for at in to_refill(dataset, added, {*range(len(added))} - {*given}):
-        if added[at].is_corrected and max(added[at].weeks or [first]) >= first:
+    for at, end in to_refill(dataset, added, {*range(len(added))} - {*given}).items():
+        if added[at].is_corrected and any(first <= own <= week_of(end) for own in added[at].weeks or [first]):
             raise InputError(
                 f"{added[at].name(at)} has rows that were corrected and then dropped, so only it can tell "
                 "their old copies. Name all files of those days in this add, or say --allow-overlap"
@@ -219,7 +238,9 @@ def after(
         for day, count in dataset.unloaded_rows.items()
         if week_of(day) in untouched and (first_day is None or day >= first_day)
     }
-    return replace(dataset, dropped_from=max(ends), unloaded=unloaded, unloaded_rows=rows)
+    kept = (week for week in dataset.unrefilled if first_day is None or week >= week_of(first_day))
+    unread = {week: left for week in kept if (left := tuple(sorted({*dataset.unrefilled[week]} - {*read})))}
+    return replace(dataset, dropped_from=max(ends), unloaded=unloaded, unrefilled=unread, unloaded_rows=rows)
 
 
 def without_refilled(
@@ -237,5 +258,6 @@ def without_refilled(
     return replace(
         dataset,
         unloaded={week: own for week, own in dataset.unloaded.items() if week not in back},
+        unrefilled={week: own for week, own in dataset.unrefilled.items() if week != said},
         unloaded_rows={day: rows for day, rows in dataset.unloaded_rows.items() if week_of(day) not in back},
     )

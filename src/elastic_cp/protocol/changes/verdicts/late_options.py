@@ -38,6 +38,18 @@ class FindMarkers(Request[list[str]], OfRange, frozen=True):
 
 
 async def refuse(view: View, dataset: DatasetRecord) -> None:
+    stored, mark, is_sure = (
+        dataset.options,
+        view.spec.options.thousands,
+        view.spec.change and view.spec.change.yes,
+    )
+    has_values = dataset.schema and dataset.schema.value
+    if mark and has_values and stored.spelling_edition < 7 and not (stored.thousands or is_sure):
+        raise InputError(
+            f"dataset {dataset.name} was begun by a release that noted no decimal marks, and may have read "
+            f"1{mark}200 as 1.2. If its files had no such value, say --yes once beside --thousands; or else "
+            "add them to a new dataset"
+        )
     await _refuse(view, view.spec.options, dataset, dataset.tile_files)
 
 

@@ -99,11 +99,10 @@ def choose_schema(table: Table, options: InputOptions) -> Schema | None:
         yield from doubts.of_header(table, sample, options)
         if not options.modes:
             yield from doubts.of_modes(table, {name: sample[name] for name in named}, options)
-        if not (value or options.count_rows):
-            if not options.modes:
-                yield from counts.among_modes(table, named, sample, options)
-            else:
-                yield from counts.among_unfitted(table, [*named, *key], sample, options)
+        if not (value or options.modes or options.count_rows):
+            yield from counts.among_modes(table, named, sample, options)
+        if options.modes and not value and not all(map(options.sets_aside, table.types)):
+            yield from counts.among_unfitted(table, [*named, *key], sample, options)
         if value and may_be_price:
             yield doubts.of_price(value)
 
@@ -321,7 +320,7 @@ def _is_value(table: Table, name: str, value: str | None, options: InputOptions)
 
 
 def _value_column(table: Table, options: InputOptions, modes: list[str]) -> str | None:
-    if options.count_rows:
+    if options.count_rows and table.own_value:
         return None
     asked = options.value
     if table.own_value and (asked or "").lower() not in map(str.lower, table.types):
@@ -329,6 +328,7 @@ def _value_column(table: Table, options: InputOptions, modes: list[str]) -> str 
     if asked and table.find(asked) in modes:
         raise InputError(f"{asked!r} cannot be both a mode and the value")
     names = [asked] if asked else [n for n in table.types if n.lower() in _VALUE_NAMES and n not in modes]
+    names = [name for name in names if not options.sets_aside(name)]
     if len(names) > 1:
         raise InputError(
             f"{table.path}: both {names[0]!r} and {names[1]!r} could be the value; choose with --value"

@@ -63,7 +63,7 @@ def among_unfitted(table: Table, fitted: list[str], sample: Sample, options: Inp
     possible = [
         name
         for name in unfitted
-        if not _ID_NAME.fullmatch(name)
+        if not (_ID_NAME.fullmatch(name) or options.sets_aside(name))
         and (
             _is_named_a_count(name) or (not is_timed and (name in table.untyped or _is_numeric(kinds[name])))
         )

@@ -14,9 +14,10 @@ from msgspec.structs import replace
 
 from elastic_cp.errors import InputError
 from elastic_cp.model.block import Array
-from elastic_cp.tensor.arrays import as_arrow, as_numpy, is_bytes, text_array
+from elastic_cp.tensor.arrays import as_arrow, as_numpy, decoded, is_bytes, text_array
 from elastic_cp.tensor.input import lookups
 from elastic_cp.tensor.input.columns import cells, samples
+from elastic_cp.tensor.input.columns.timestamps import time_labels
 from elastic_cp.tensor.input.formats.table import Chunk, ExtendedTable, Table
 from elastic_cp.tensor.input.lookups import Lookup
 from elastic_cp.tensor.labelling.forms import ARROW, canonical, replaced
@@ -79,7 +80,15 @@ def of_stored(mode: Mode, labels: pa.Array, column: Mode, options: InputOptions)
     """What a looked-up mode has for each label of a dataset's column."""
     lookup = lookups.giving(mode.source, options.lookup)
     assert lookup
-    return looked_up(lookup, mode.source, labels, column, options)
+    return looked_up(lookup, mode.source, *as_labels(labels, column), options)
+
+
+def as_labels(cells_of_it: pa.Array, column: Mode) -> tuple[pa.Array, Mode]:
+    """Of a dataset's column. One of dates has local seconds, and its labels are ISO dates."""
+    if not column.time_part:
+        return cells_of_it, column
+    dates = decoded(time_labels(as_numpy(cells_of_it), "date")).cast(pa.string())
+    return dates, column_with(dates)
 
 
 def paired(first: tuple[Array, pa.Array], second: tuple[Array, pa.Array]) -> tuple[Array, pa.Array]:
@@ -124,7 +133,8 @@ class _DerivedTable(ExtendedTable):
         self.derived = {name: tuple(map(own.find, columns)) for name, columns in sources.items()}
         self._options = options
         for name, columns in self.derived.items():
-            for column in (each for each in columns if pa.types.is_temporal(own.types[each])):
+            timed = (each for each in columns if pa.types.is_temporal(own.types[each]))
+            for column in (each for each in timed if not pa.types.is_date(own.types[each])):
                 advice = f"name a part, as in {name}:hour" if len(columns) > 1 else "--lookup takes labels"
                 raise InputError(f"{self.path}: column {column!r} has times; {advice}")
         self._columns = {each: self._described(each) for columns in self.derived.values() for each in columns}
