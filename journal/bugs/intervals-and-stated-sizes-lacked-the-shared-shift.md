@@ -7,7 +7,7 @@ Cases: K10, K11
 
 **K10.** With one earlier week, and fares that vary by 3% a week, 73% of the intervals held. All stations move together then, and two weeks cannot show that this is ordinary. Adding the usual spread to every interval had made them hold too often. Now the total's own move counts as a sample of that variation, up to the usual spread. It adds next to nothing where there is only counting noise.
 
-**K11.** A change of 15% is too near what such fares ordinarily do, so the aim is now the size that the output says it finds nine times in ten. That had been tried only on stations with seven or three earlier weeks. On all feeds, with fares and with fewer weeks, 10 of 30 cases were under 90%, and the worst at 73%. The size lacked three things: the spread that is assumed of few weeks, this week's shift, which may run the other way, and the larger variance of a count that has risen.
+**K11.** A change of 15% is too near what such fares ordinarily do, so the aim is now the size that the output says it finds nine times in ten. That had been tried only on stations with seven or three earlier weeks. On all feeds, with fares and with fewer weeks, 9 of 30 cases were under 90%, and the worst at 73%. The size lacked three things: the spread that is assumed of few weeks, this week's shift, which may run the other way, and the larger variance of a count that has risen.
 
 **Cost.** With one earlier week the stated size has nearly doubled, from 15% to 26% for 20,000 taps. What is listed is unchanged.
 

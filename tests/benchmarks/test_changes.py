@@ -32,6 +32,10 @@ def test_one_disturbed_day_lists_nothing_and_hides_nothing(event):
     assert sum(tally.reports) <= 1 and 0.9 <= np.mean(tally.held) <= 0.99 and sum(tally.found) >= 18
 
 
+def test_the_hour_of_a_clock_change_is_no_change_of_its_weekday():
+    assert sum(changes.disturbed("a clock change", 1, seed=7, trials=100).reports) <= 2
+
+
 def test_intervals_hold_with_one_earlier_week_where_fares_vary():
     assert np.mean(changes.generated(changes.FEEDS["fares vary 3% a week"], 1, seed=7, trials=40).held) >= 0.9
 

@@ -156,7 +156,7 @@ def test_the_hour_that_the_clocks_skip_or_repeat_is_no_anomaly(cluster, first):
     times = at(first - 1).tz_localize("UTC") + pd.to_timedelta(seconds, "s")
     taps = pd.DataFrame({"station": random.choice(STATIONS[:4], len(times)), "time": times})
     result = fit(taps, 1, modes=MODES[1:3], timezone="Europe/London", cluster=cluster, **period(first))
-    for by in (["hour-of-week"], ["station", "hour-of-week"]):
+    for by in (["hour-of-week"], ["station", "hour-of-week"], ["weekday"], ["station"]):
         assert not anomalies(result, taps, by, **period(first + 7))
 
 

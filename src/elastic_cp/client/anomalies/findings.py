@@ -24,7 +24,7 @@ from elastic_cp.client.results.gaps import gaps
 from elastic_cp.client.results.lengths import NAME_THE_PERIOD, length_ratio
 from elastic_cp.client.results.modes import has_the_dates, numbering_of
 from elastic_cp.client.results.observed import Doubts, doubts_of
-from elastic_cp.client.results.odd_hours import cut_short, ordinary_cells
+from elastic_cp.client.results.odd_hours import clock_changes, cut_short, dates_between, ordinary_cells
 from elastic_cp.client.results.outage_lists import listed
 from elastic_cp.client.results.summary import Summary
 from elastic_cp.client.results.withheld import may_be_withheld
@@ -136,6 +136,10 @@ def findings(
     exposure = np.stack(np.broadcast_arrays(*map(_narrowed, exposures)))
     sums = np.stack([own.cells for own in (now, *earlier)]) * (exposure > 0)
     more = _more_incomplete(margin, [own.summary for own in results])
+    if now.timeline and not asked.is_by_hour:  # A day may have an hour more or less.
+        odd = [hour for own in (ends, *spans) for _, hour in clock_changes(dates_between(own), options)]
+        share = min(0.5, now.timeline.week()[:, odd[:1]].sum() / now.timeline.week().sum())
+        dimmed, dimmed_before = max(dimmed, share), max(dimmed_before, share)
     slack = Slack(max(-more, 0), dimmed_before), Slack(max(more, 0) + erased * due.sum(), dimmed)
     cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), *slack)
     shape, count_of_modes = [len(axis.labels) for axis in axes], len(asked.modes)

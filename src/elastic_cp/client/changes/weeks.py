@@ -23,8 +23,8 @@ class Slack(NamedTuple):
 
     amount: float = 0.0
     """Through rows that a side lacks, and that may be any label's."""
-    share: float = 0.0
-    """Through outages that may have taken this part of every label."""
+    share: Array | float = 0.0
+    """Through outages or the clocks, which may have taken this part of every label."""
     card: Array | float = 0.0
     of_all: float = 0.0
     """Through one very busy card: as (labels, 1), and in their total."""
@@ -34,7 +34,7 @@ class Slack(NamedTuple):
         return np.asarray(self.amount + self.card + counts * self.share / (1 - self.share))
 
     def in_total(self, worth: float = 1.0) -> "Slack":
-        return Slack(self.amount / worth, self.share, self.of_all / worth, self.of_all / worth)
+        return Slack(self.amount / worth, np.max(self.share), self.of_all / worth, self.of_all / worth)
 
 
 @dataclass(frozen=True)
@@ -149,7 +149,7 @@ def by_week(
         squares[at] += worth[:, column] * seen[at] if isinstance(worth, np.ndarray) else worth * values
     is_amount = any(own.squares is not None for own in used.values())
     worths = worth_of(sums.sum(axis=(0, 2, 3)), squares)[:, None] if is_amount else None
-    weeks = Weeks(sums, exposure, worths, *_slacks(used, columns, rows, len(labels)))
+    weeks = Weeks(sums, exposure, worths, *_slacks(used, columns, rows, sums.sum(axis=(0, 2))))
     is_shared, dates = (exposure[0] * exposure[1:].sum(axis=0))[:, 0] > 0, (set[date](), set[date]())
     for (source, _, week, slot, day), seen in zip(columns, are_seen, strict=True):
         if day and (is_shared[:, slot] & seen).any():
@@ -163,20 +163,16 @@ def by_week(
 
 
 def _slacks(
-    used: Mapping[int, Counts], columns: Sequence[_Column], rows: Mapping[int, Array], size: int
+    used: Mapping[int, Counts], columns: Sequence[_Column], rows: Mapping[int, Array], sums: Array
 ) -> tuple[Slack, Slack]:
-    """Of rises and of falls."""
-    days, incomplete, erased, dimmed = sides = np.zeros((4, 2, DAYS_A_WEEK))
+    """Of rises and of falls. `sums` are by label and slot."""
+    days, incomplete, erased, dimmed = sides = np.zeros((4, 2, sums.shape[1]))
     for source, _, week, slot, day in columns:
         own = used[source].period
-        lacking = own.incomplete.get(day, 0) if day else 0
-        sides[:, min(week, 1), slot] += (
-            1,
-            lacking,
-            own.erased / (DAYS_A_WEEK if day else 1),
-            own.dimmed.get(day, 0),
-        )
-    scales, (now, before) = days[0] / days[1].clip(1), (dimmed / days.clip(1)).max(axis=1)
+        lacking, gone = (own.incomplete.get(day, 0), own.erased / DAYS_A_WEEK) if day else (0, own.erased)
+        sides[:, min(week, 1), slot] += 1, lacking, gone, own.dimmed.get(day, 0)
+    scales, parts = days[0] / days[1].clip(1), sums / sums.sum(axis=1, keepdims=True).clip(TINY)
+    now, before = (parts @ own[:, None] for own in dimmed / days.clip(1))
     more = float(incomplete[0] @ (days[1] > 0) - incomplete[1] @ scales)
     undated, *others = (own.period.undated for own in used.values())
     elsewhere = sum(others) / (len(others) or 1)
@@ -184,12 +180,12 @@ def _slacks(
     lost = max(more + max(undated - elsewhere, shared), 0) + float(erased[1] @ scales)
     found = max(elsewhere - undated, shared) if others else undated / max(own.week for own in columns)
     # A card's count is known only for a whole period, so all of it may lie on either side of that.
-    most, past = np.zeros((max(used) + 1, size + 1, 1)), [own.source for own in columns if own.week]
+    most, past = np.zeros((max(used) + 1, len(sums) + 1, 1)), [own.source for own in columns if own.week]
     for source, at in rows.items():
         most[source, at, 0], most[source, -1] = used[source].busiest, used[source].busiest_card
-    gone = most[sorted(set(past))].sum(axis=0) * (len(columns) / len(past) - 1)
+    left = most[sorted(set(past))].sum(axis=0) * (len(columns) / len(past) - 1)
     rise = Slack(max(found - more, 0), before, most[0, :-1], most[0, -1].item())
-    return rise, Slack(lost, now, gone[:-1], gone[-1].item())
+    return rise, Slack(lost, now, left[:-1], left[-1].item())
 
 
 def worth_of(sums: Array, squares: Array) -> Array:

@@ -27,6 +27,10 @@ FEW_HOURS = 0.04
 """Of a cell's: up to six of a week, and none of a day. An outage takes only some of their rows."""
 
 
+def dates_between(ends: Collection[date]) -> list[date]:
+    return list(map(date_of, range(day_of(min(ends)), day_of(max(ends)) + 1))) if ends else []
+
+
 def clock_changes(dates: Collection[date], options: InputOptions) -> list[tuple[date, int]]:
     """The hours that the clocks skip or repeat, each with its service date."""
     if not (dates and options.timezone):
@@ -86,10 +90,10 @@ def ordinary_cells(
     for (mode, texts), places in zip(axes.items(), np.indices(sizes, sparse=True), strict=True):
         if time_of(result, mode) == "hour" and (own := hours_of(texts, "hour")) is not None:
             hours = np.broadcast_to(own[places] % HOURS_A_DAY, sizes).ravel()
-    days, dimmed = range(day_of(min(ends)), day_of(max(ends)) + 1) if ends else (), 0.0
+    days, dimmed = list(map(day_of, dates_between(ends))), 0.0
     is_odd = np.zeros((1 if hours is None else shape[0], DAYS_A_WEEK, HOURS_A_DAY), bool)
     for schema, options in lists:
-        for odd, hour in clock_changes(list(map(date_of, days)), options):
+        for odd, hour in clock_changes(dates_between(ends), options):
             if hours is not None:
                 is_odd[hours == hour, odd.weekday()] = True
             elif is_by_hour:

@@ -177,6 +177,28 @@ class Sides:
                     ]
         return found
 
+    @functools.cached_property
+    def _with_clock_changes(self) -> tuple[Period, ...]:
+        """Any count of such a weekday may have moved by that hour's part of a day, on either side."""
+        odd = {
+            day.weekday(): hour for own in self.periods for day, hour in own.clock_changes if day in own.dates
+        }
+        if not odd or (by_hour := self.sums.over(HOUR)) is None:
+            return self.periods
+        shares = dict(zip(self.sums.labels[HOUR].to_list(), by_hour / by_hour.sum(), strict=True))
+
+        def dimmed(own: Period) -> dict[date | None, float]:
+            days = (day for day in own.dates if day.weekday() in odd)
+            return {
+                **own.dimmed,
+                **{
+                    day: max(own.dimmed.get(day, 0), min(shares.get(odd[day.weekday()], 0), 0.5))
+                    for day in days
+                },
+            }
+
+        return tuple(replace(own, dimmed=dimmed(own)) for own in self.periods)
+
     def counts(
         self,
         labels: Sequence[Any],
@@ -198,7 +220,7 @@ class Sides:
                 busiest.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0.0),
             )
             for period, busiest, own in zip(
-                self.periods, self.busiest, map(slice, ends, ends[1:]), strict=True
+                self._with_clock_changes, self.busiest, map(slice, ends, ends[1:]), strict=True
             )
         ]
 
