@@ -10,6 +10,7 @@ from elastic_cp.protocol.changes.rewriter import Rewriting
 from elastic_cp.protocol.epochs import allocation, handouts
 from elastic_cp.protocol.listing import union
 from elastic_cp.protocol.load import shuffler
+from elastic_cp.protocol.load.drafts import Drafts
 from elastic_cp.protocol.load.reader import Reader
 from elastic_cp.protocol.windows import extent
 from elastic_cp.tensor.audit.findings import FailedCheck
@@ -289,5 +290,26 @@ def test_what_cannot_be_used_is_written_again(plant, trouble):
                 place.platter.files.pop(name).damaged = True
         await finished(world, job)
         assert min(Counter(block for block, *_ in work.begun).values()) >= 2
+
+    work.play(story)
+
+
+def test_a_write_that_fails_after_it_was_reported_is_sent_again_and_is_no_internal_error(plant):
+    work, failed = Work(plant), []
+
+    @plant(Drafts, "prepare")
+    def failing(prepare, drafts, *arguments):
+        for key, own in [*drafts.writes.items()][: not failed]:
+            own.task.cancel()
+            failed.append(task := asyncio.get_running_loop().create_future())
+            task.cancel()
+            drafts.writes[key] = own._replace(task=task)
+        prepare(drafts, *arguments)
+
+    async def story(world, taps):
+        job = await change("add", taps)
+        await users.until(world, lambda: len(work.begun) == MACHINES)
+        followers(world)[0].kill()
+        assert (await finished(world, job)).changed and failed
 
     work.play(story)

@@ -131,9 +131,10 @@ class Rewriting:
             )
         )
         if key not in drafts.writes:
-            if plan.form.pieces and block not in drafts.by_block:
-                raise Refused("stale", f"the rows of range {block} must be sent again")
             draft = drafts.by_block.pop(block, None)
+            # A write that has failed since it was reported leaves an empty draft, to which nobody has sent.
+            if plan.form.pieces and not (draft and draft.receipts.touched().any()):
+                raise Refused("stale", f"the rows of range {block} must be sent again")
             receipts = {} if request.part else {block: draft.receipts if draft else Receipts.none(0)}
             begun, pace = Drafted(request.reading, plan.form.grid, receipts), m.Pace()
             task = asyncio.create_task(self._write(request, plan, draft, pace))
