@@ -113,3 +113,11 @@ def test_the_same_taps_in_later_weeks_score_the_same(cluster):
     result = elastic_cp.fit(rows | {"day": days}, 2, cluster=cluster, modes=["card", "station", "day:week"])
     found = elastic_cp.score(result, rows | {"day": days + 28 * day}, cluster=cluster)
     assert found.fit == pytest.approx(result.fit, abs=1e-3)
+
+
+def test_a_label_whose_given_cells_are_all_zero_is_not_scored_as_a_new_one(cluster):
+    random = np.random.default_rng(0)
+    cells = np.column_stack([random.integers(30, size=300), np.arange(300), random.integers(5, size=300)])
+    given = cells, random.integers(0, 5, size=300)
+    result = elastic_cp.fit(given, 1, cluster=cluster, absent="unknown")
+    assert elastic_cp.score(result, given, cluster=cluster, mode=result.modes[0]).fit > result.fit - 0.001

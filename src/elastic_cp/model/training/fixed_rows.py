@@ -22,6 +22,8 @@ def held_rows(problem: Problem, earlier: Array, margins: Array) -> Array:
         return earlier
     margins = np.ones(len(margins)) if problem.settings.only_given else margins
     largest, shares = earlier.max(axis=1, keepdims=True), (margins / margins.sum())[:, None]
+    if problem.settings.only_given:  # Its given cells may all have been 0.
+        largest = np.where(largest <= 1e-30, 1 / len(earlier), largest)
     is_known = largest > 1e-30
     known = np.where(is_known, np.maximum(earlier, largest * np.float64(FLOOR)), 0)
     known *= (shares[is_known].sum() or FLOOR) / np.maximum(known.sum(axis=0), 1e-300)
