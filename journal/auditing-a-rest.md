@@ -19,7 +19,7 @@ When the last refit shows that components cancel, every block keeps the rows tha
 
 So "converged" is then measured, and not foretold. The passes of an audit that is passed are thrown away. In the fits below they had gained 0.25% at most.
 
-No version is saved during an audit, since the job could not end on an earlier and worse one. An epoch that ends loses the kept rows, and the audit begins again. A fit that runs out of time or of passes is `stopped`, and names `--ridge` as before.
+No version is saved during an audit, since the job could not end on an earlier and worse one. An epoch that ends loses the kept rows, and the audit begins again, once. A fit that has lost two audits, or runs out of time or of passes, is `stopped`, and names `--ridge` as before.
 
 ## What it gives, and what it costs
 
@@ -33,12 +33,14 @@ Fits in one process, on two blocks, judged by the independent audit, which allow
 | Uniform noise, rank 40 | 3 | 26%; one failed | 12% | 200 more |
 | Bike trips, `gaussian` at rank 40 and `huber` at 20 | 5 | 5.9% | 5.9% | 200 more |
 
-All 56 were stopped before, and all now converge. Two in three pass their first audit, and the longest took 2,750 exchanges. So K47, that such fits take unevenly many exchanges, becomes worse. A ridge of 0.01 avoids all of it.
+All 56 were stopped before, and all now converge. Two in three pass their first audit, and the longest took 2,750 exchanges. So K47, that such fits take unevenly many exchanges, becomes worse. Through the command, bike trips at rank 32 took 6 and 7 s where 94699a4e took 5 and 4, and two seeds of `three-large` at 6 million took 26 and 29 s for 9 and 18. A ridge of 0.01 avoids all of it.
 An audit holds one more copy of the block's rows, which the estimate of memory does not count. The generator's three kinds of week had ratios under 3 at ranks 8 and 24, so they are not audited.
 
 ## Wrong guesses
 
 - **That the private rows need not be kept.** The last refit is damped, and did not find them again: it left 0.4% to gain, where the rest had left 0.14%.
 - **That training's own passes would do.** They drop their momentum at every rise. In 200 of them a group gained 7%, where the independent audit gained 30%. The audit now keeps a momentum of 0.9.
+- **That an audit could simply begin again.** A model-run test killed a node every 120 exchanges, and the fit had no end after 12 kills. Hence the bound. The count is in the controller's memory, so a job that goes back to a saved version each time, as one with a single worker does, still needs one gap of 200 passes.
+  Saving the rest as a version, and adding up the gains over epochs, would let such fits converge too. It was not built: refitted private rows would pass for gains, and the return would need an epoch of its own.
 
 **Tests.** `tests/model/test_audit.py`, and `test_an_audit_that_loses_its_rest_begins_again` in the simulator.

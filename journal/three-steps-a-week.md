@@ -67,6 +67,19 @@ The run at full size has no record of its residuals, so that this was its cause 
 94699a4e took five exchanges for a cold fit of the stand-in, and later code six. The sixth was the closing step, without a pass. The residual went 359, 12, 0.6 in one fit and 225, 7, 0.3 in another, so it was never between 1 and 5, and the last pass was not foreseen. A pass now also counts as likely the last if the residual would reach 1 by falling as it has just fallen.
 Two fits of 22 million nonzeros on four nodes then took five again, with the same fit. Below 16.8 million nonzeros the closing step stays. The whole command took 4 to 5 s there, with or without it.
 
+Other cold fits, through the command on four nodes, in turns:
+
+| Tensor | Exchanges at 94699a4e | Now | The fits differ by at most |
+|---|---|---|---|
+| Hard, 3 million nonzeros | 6 | 7 | 0.04% |
+| The same, `--grid 16x4x1x1` | 14 | 15 | 0.00% |
+| The same on 32 blocks, `--period 1000 --batch 256`, five seeds | 5, 38, 5, 49, 5 | 20, 29, 39, 6, 36 | 0.4%, either way |
+| `three-large`, five seeds | 6, 9, 9, 6, 8 | 11, 11, 7, 7, 7 | 0.6%, either way |
+| Bike trips | 9 | 11 | 0.00% |
+| The same under `negative-binomial` and `poisson-log` | 86, 141 | 86, 141 | 0.00% |
+
+With such a period, a fit either passes its first early refit or needs some 30 exchanges more. The closing pass before that refit may make the second likelier, since its gain is measured and its travel is not. Five seeds do not settle that.
+
 ## Not built
 
 | Option | Why |

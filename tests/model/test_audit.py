@@ -69,3 +69,14 @@ def test_a_fit_whose_time_ends_within_the_audit_is_stopped_and_says_why():
 
 def test_a_small_ridge_needs_no_audit():
     assert until_audited(new_job(1, ridge=0.01)).verdict is Verdict.CONVERGED
+
+
+def test_a_fit_whose_audits_keep_being_cut_short_ends_as_stopped():
+    job = until_audited(new_job(1))
+    rested_at = job.exchanges
+    while job.verdict is Verdict.CONTINUE and job.exchanges < rested_at + 400:
+        job.step()
+        if job.exchanges % 40 == 0:  # The next epoch goes on from the workers' memory.
+            job.saved = job.center, job.controller.memory()
+            job.restore()
+    assert job.verdict is Verdict.STOPPED and job.controller._running.doubt == DEGENERATE

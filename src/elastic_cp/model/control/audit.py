@@ -10,6 +10,8 @@ from elastic_cp.model.control.stationarity import GROUP_GAIN, HORIZON, LEAST_GAI
 
 STEADY_MOMENTUM = 0.9
 """Training drops its own at every rise, and so creeps at less than half the pace."""
+MOST_LOST_AUDITS = 2
+"""An audit ends with its epoch. After so many the fit is stopped, or frequent failures would leave no end."""
 
 
 class Audit:

@@ -37,7 +37,7 @@ from msgspec.structs import replace
 
 from elastic_cp.model import checks
 from elastic_cp.model.control import cuts
-from elastic_cp.model.control.audit import STEADY_MOMENTUM, Audit
+from elastic_cp.model.control.audit import MOST_LOST_AUDITS, STEADY_MOMENTUM, Audit
 from elastic_cp.model.control.lateness import SLIGHT, Lateness, LatenessState
 from elastic_cp.model.control.lost_blocks import LostBlocks
 from elastic_cp.model.control.periods import Periods
@@ -143,6 +143,8 @@ class Memory(msgspec.Struct):
     """As in that step's tally."""
     is_audited: bool = False
     """Whether the rows are those of a rest that has passed its audit."""
+    open_audits: int = 0
+    """Those that began and did not fail."""
 
 
 class Running(msgspec.Struct):
@@ -316,7 +318,8 @@ class Controller:
         elif tally.doubt:
             self._running.doubt, memory.converged = tally.doubt, False
         elif is_degenerate(tally.squares) and not memory.is_audited:
-            if memory.converged and not self._running.stopping:
+            if memory.converged and not self._running.stopping and memory.open_audits < MOST_LOST_AUDITS:
+                memory.open_audits += 1
                 memory.stage, self._audit, self._running.unmeasured = Stage.TRAIN, Audit(), math.inf
             else:
                 self._running.doubt = DEGENERATE
@@ -458,7 +461,8 @@ class Controller:
             )
         if self._audit:
             self._audit.record(progress_estimates.rounds[-1], progress_estimates.explained)
-            self._audit = None if self._audit.has_failed else self._audit
+            if self._audit.has_failed:
+                self._audit, memory.open_audits = None, memory.open_audits - 1
         elif not tally.precise:
             if progress_estimates.gain < PLATEAU and self._is_refined(tally.work):
                 memory.step, self._running.refined_in = memory.step / 2, self._lateness.steps
