@@ -383,3 +383,27 @@ After those remedies, in turns again, with 10 s of rest after each week was copi
 The ratio of the medians is 0.67, from 0.77. Two of the six still lose time in one phase.
 
 With a key and 6 million riders, at `fd0a45b5`, six refreshes took 7.6 to 9.6 s, and those of `94699a4e` 8.0 to 10.6. The ratio of the medians is 0.94, within the start's range, for a target of 0.75. The cores are busy there, so overlapping stages gains little: training alone takes 2.6 s, the shuffle and the write 2.1, and the opening 1.2.
+
+## What the checks and the closing step cost other work
+
+`94699a4e` and `e7d4e815` ran in turns, three times each, on an idle VM of 32 cores. The dataset had eight weeks of 6 million cards, and the commands were `benchmarks/questions.py` and `benchmarks/raw_taps.py 3m 30m`, the last twice a run.
+
+| Seconds | `94699a4e` | `e7d4e815` | Ratio of medians |
+|---|---|---|---|
+| A cold fit of the stored weeks | 7.55, 7.94, 7.70 | 7.85, 9.55, 7.44 | 1.02 |
+| Again at rank 16 | 4.46, 4.15, 4.40 | 4.65, 4.99, 4.45 | 1.06 |
+| Weekends | 4.98, 4.26, 4.58 | 4.98, 5.31, 4.69 | 1.09 |
+| Students | 4.68, 4.20, 4.29 | 4.57, 4.46, 4.67 | 1.07 |
+| Without riders, by fare | 3.62, 3.53, 3.31 | 3.58, 3.77, 3.85 | 1.07 |
+| Without riders, by date | 3.11, 3.10, 2.97 | 3.31, 3.30, 3.25 | 1.06 |
+| One week | 5.09, 4.91, 4.47 | 4.84, 4.87, 5.00 | 0.99 |
+| `changes` | 2.64, 2.71, 2.27 | 2.65, 2.64, 2.85 | 1.00 |
+| `anomalies` | 2.49, 2.93, 2.26 | 2.53, 2.85, 2.75 | 1.10 |
+| `assign` | 2.91, 3.04, 2.55 | 2.84, 2.96, 3.02 | 1.02 |
+| `verify` | 2.49, 2.23, 2.12 | 2.24, 2.56, 2.41 | 1.08 |
+| `inspect` | 1.15, 0.95, 0.96 | 1.11, 1.28, 1.07 | 1.16 |
+| `status` | 0.31, 0.28, 0.27 | 0.28, 0.38, 0.32 | 1.14 |
+| 3 million nonzeros | 2.31 to 2.88 | 2.54 to 2.70 | 1.00 |
+| 30 million | 3.05 to 3.70 | 3.12 to 3.72 | 1.05 |
+
+The fits agree to three digits. The whole took 1.04 times the processor's time, and the closing step is one more exchange. The newer commit's runs also waited three times as long for the host's cores, and `inspect` and `status` have ranges that overlap. So the cold fit's 1.12 on 64 machines does not show on one.
