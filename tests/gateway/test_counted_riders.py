@@ -130,3 +130,12 @@ def test_a_refusal_confirms_no_guess_of_a_rare_label(site, form):
 
     guesses = [LONELY_STATION.lower(), "Hermit Dale", *[LONELY_STATION] * ("Zoo" not in form)]
     assert len({*map(refusal, guesses)}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="riders-are-counted-at-the-load")
+def test_machines_that_outnumber_unnamed_riders_are_not_taken_for_them(site):
+    rows = with_trips("medium", "trip_id", 1).drop_columns("trip_id")
+    rows = rows.filter(pc.equal(rows["station"], LONELY_STATION))
+    site.cluster.dataset("gates").add(rows, modes=rows.column_names, no_key=True, equal_rows_are_usual=True)
+    with pytest.raises(Forbidden):
+        site.of("analyst").submit("dataset:gates", 1, **ALL).wait()

@@ -164,7 +164,8 @@ class Headcounts:
         if (mondays := record.lacking_mondays) and not (options.since or options.until):
             days = (date_of(monday + day) for monday in mondays for day in range(DAYS_A_WEEK))
             options = replace(options, closed=tuple(days))
-        key = record.id, record.version, enough, xxhash.xxh3_128_digest(msgspec.msgpack.encode(options))
+        version = record.id, record.version, record.claim_token  # A restore gives a number to another.
+        key = version, enough, xxhash.xxh3_128_digest(msgspec.msgpack.encode(options))
         count = self._counts.pop(key, None)
         if count is None or (count.done() and (count.cancelled() or count.exception())):
             work = partial(count_labels, enough)
