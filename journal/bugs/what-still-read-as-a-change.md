@@ -15,6 +15,7 @@ Cases: those that [the earlier fixes](the-fixes-of-comparisons-left-out-too-much
 | `anomalies` listed the total of an unchanged week against twelve days. | It scaled by the days alone. | The scale may be anything between those of the weekdays. |
 | The table named a date on which no label was compared. | The dates came from the periods. | They come from what was compared. |
 | `anomalies --by station` gave 1,056 for 1,057 taps. | The hour of a clock change was left out although no hours were asked for. | It is left out only if they are. |
+| With one earlier week, 7.5% of the calibration's weeks with a clock change listed something. | That day has an hour more or less. | Counts of that weekday are allowed that hour's part of a day. On another seed, none of 400 does. |
 | `changes RESULT INPUT --since` found "no whole day" for a mode of dates or weekdays. | Its job was exported without riders, and so without private dates. | It keeps the riders in that case. |
 | "The whole input has 172,090 taps" stood above 173,589. | Three partial dates were left out. | It says "the rest of the input". |
 | A copy did not mark the station that had an outage. | The mark came from the list, which a copy lacks. | It also comes from the sums. |
