@@ -42,5 +42,7 @@ An audit holds one more copy of the block's rows, which the estimate of memory d
 - **That training's own passes would do.** They drop their momentum at every rise. In 200 of them a group gained 7%, where the independent audit gained 30%. The audit now keeps a momentum of 0.9.
 - **That an audit could simply begin again.** A model-run test killed a node every 120 exchanges, and the fit had no end after 12 kills. Hence the bound. The count is in the controller's memory, so a job that goes back to a saved version each time, as one with a single worker does, still needs one gap of 200 passes.
   Saving the rest as a version, and adding up the gains over epochs, would let such fits converge too. It was not built: refitted private rows would pass for gains, and the return would need an epoch of its own.
+- **That `huber` needed nothing more.** Where it draws its zeros, the audit ran into the 300 passes that [a confirmation](confirming-a-rest.md) may wait, and two fits of six were stopped. Its passes no longer count there.
+  One of the six then ended on an earlier version whose sampled loss was lower, and said "converged" of those unaudited rows. A doubt of the version that a job has gone back to now makes it `stopped`.
 
 **Tests.** `tests/model/test_audit.py`, and `test_an_audit_that_loses_its_rest_begins_again` in the simulator.

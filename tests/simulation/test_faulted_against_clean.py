@@ -199,3 +199,13 @@ def test_an_audit_that_loses_its_rest_begins_again(plant, monkeypatch, moment, g
     audited = real_fits.fit(grid, faults, loss="gaussian")
     assert len(audits) == 1 + bool(moment) and not audited.record.latest.repeats
     assert_alike(audited, wanted, 0.02 if moment else 1e-3)
+
+
+def test_an_audit_does_not_vouch_for_the_earlier_version_that_the_job_ends_on(plant, monkeypatch):
+    plant(versions, "_objective")(lambda _, manifest: manifest.version)
+    plant(versions.Versions, "_clearly_worse")(lambda *_: False)
+    monkeypatch.setattr(controller, "is_degenerate", any)
+    monkeypatch.setattr(audit, "HORIZON", 12)
+    record = real_fits.fit((4, 1, 1), loss="gaussian").record
+    assert any("going back" in event.text for event in record.events)
+    assert record.state == "stopped"

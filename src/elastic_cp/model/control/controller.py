@@ -322,7 +322,7 @@ class Controller:
                 memory.open_audits += 1
                 memory.stage, self._audit, self._running.unmeasured = Stage.TRAIN, Audit(), math.inf
             else:
-                self._running.doubt = DEGENERATE
+                self._running.doubt = self._running.doubt or DEGENERATE
             memory.converged = False
 
     def course(self) -> Course:
@@ -416,6 +416,8 @@ class Controller:
     def _adapt(self, tally: Tally, done: Plan) -> None:
         memory, passes = self._memory, tally.typical.passes
         memory.passes += min(passes, 1)
+        if self._audit and memory.thorough_from is not None:
+            memory.thorough_from += min(passes, 1)  # An audit is no waiting for a rest.
         self._running.unmeasured += passes
         memory.accelerated += 1
         self._running.is_precise = tally.precise

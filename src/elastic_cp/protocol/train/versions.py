@@ -212,7 +212,8 @@ class Versions:
             if manifest is None:
                 continue
             if pin.verdict in FINAL_STATES:
-                if pin.doubt:
+                if pin.doubt:  # Also of a version that the job has gone back to.
+                    self._earned = self._earned and "stopped"
                     await self._note(pin.doubt)
                 return await self._end(manifest, pin.verdict)
             await self._commit(manifest)
