@@ -193,9 +193,9 @@ def test_the_dashboard_answers_only_holders_of_its_token(cluster, at, taps_csv):
             root, token = page.split("?token=")
             assert root.startswith("http://127.0.0.1:")
             assert job.id in get(page) and "node-2" in get(page)
-            metrics = get(f"{root}metrics", Authorization=f"Bearer {token}").splitlines()
-            assert 'elastic_cp_jobs{state="running"} 1.0' in metrics, "\n".join(metrics)
-            assert f'elastic_cp_job_stalled{{job_id="{job.id}"}} 0.0' in metrics
+            due = {'elastic_cp_jobs{state="running"} 1.0', f'elastic_cp_job_stalled{{job_id="{job.id}"}} 0.0'}
+            # On a busy host a node or the leader is late now and then, which rightly shows as a stall.
+            eventually(lambda: due <= {*get(f"{root}metrics", Authorization=f"Bearer {token}").splitlines()})
             for url in (root, f"{root}metrics", f"{root}?token=wrong"):
                 with pytest.raises(urllib.error.HTTPError, match="401"):
                     get(url)

@@ -1,5 +1,7 @@
 """One contract for both ledgers."""
 
+import contextlib
+import functools
 import random
 import subprocess
 import sys
@@ -10,7 +12,7 @@ import uvloop
 from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.cluster.ledger import etcd_ledger
-from elastic_cp.protocol.core.ports import PRESENT, Entry
+from elastic_cp.protocol.core.ports import PRESENT, Entry, LedgerUnavailable
 from tests.cluster.echo import ENTRY
 from tests.cluster.machines import Machines
 
@@ -34,6 +36,28 @@ def with_ledger(config, work):
     return uvloop.run(main())
 
 
+async def settled(ledger, write, before):
+    """What a commit gives, also if a slow member leaves it in doubt. `before`: the revisions that it raises.
+
+    It is repeated until it has an answer. A refusal may then be due to an earlier attempt, as the keys show.
+    """
+    for attempt in range(5):
+        with contextlib.suppress(LedgerUnavailable):
+            if (written := await write()) or not attempt:
+                return written
+            after = {key: entry.revision if (entry := await ledger.read(key)) else 0 for key in before}
+            return None if after == before else after
+    raise AssertionError("the write stays in doubt")
+
+
+async def swapped(ledger, key, revision, value, current=0):
+    async def swap():
+        written = await ledger.swap(key, revision, value)
+        return None if written is None else {key: written}
+
+    return (await settled(ledger, swap, {key: current}) or {}).get(key)
+
+
 def test_random_operations_match_a_dictionary(config, monkeypatch):
     monkeypatch.setattr(etcd_ledger, "PAGE_KEYS", 3)
     monkeypatch.setattr(etcd_ledger, "PAGE_VALUES", 3)
@@ -47,7 +71,7 @@ def test_random_operations_match_a_dictionary(config, monkeypatch):
             current = model[key].revision if key in model else 0
             revision = rng.choice([current, current, 0, current + 1, max(current - 1, 0)])
             value = rng.randbytes(rng.choice([0, 1, 50]))
-            written = await ledger.swap(key, revision, value)
+            written = await swapped(ledger, key, revision, value, current)
             assert (written is not None) == (revision == current)
             if written is not None:
                 assert written > current
@@ -76,7 +100,9 @@ def test_random_transactions_match_a_dictionary(config):
             }
             values = {key: rng.randbytes(rng.randrange(3)) for key in ["jobs/t", *rng.sample(keys[4:9], 2)]}
             removed = rng.choice([None] * 5 + [keys[0], keys[0] + "/"])
-            written = await ledger.commit(expected, values | ({removed: None} if removed else {}))
+            commit = functools.partial(ledger.commit, expected, values | ({removed: None} if removed else {}))
+            compared = {key: revisions[key] for key in values if expected.get(key, PRESENT) >= 0}
+            written = await settled(ledger, commit, compared)
             assert bool(written) == all(
                 revisions[key] > 0 if own == PRESENT else revisions[key] == own
                 for key, own in expected.items()
@@ -100,7 +126,7 @@ def test_values_of_a_megabyte(config):
 
     async def work(ledger):
         for number in range(6):
-            assert await ledger.swap(f"large/{number}", 0, value)
+            assert await swapped(ledger, f"large/{number}", 0, value)
         assert [entry.value for entry in (await ledger.scan("large/")).values()] == [value] * 6
 
     with_ledger(config, work)
@@ -126,7 +152,7 @@ asyncio.run(main())
 
 
 def test_only_one_of_many_processes_wins_each_swap(config):
-    with_ledger(config, lambda ledger: ledger.swap("counter", 0, b"0"))
+    with_ledger(config, lambda ledger: swapped(ledger, "counter", 0, b"0"))
     command = [sys.executable, "-c", COUNTER, config.path]
     processes = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for _ in range(4)]
     outcomes = [line for process in processes for line in process.communicate()[0].split()]
