@@ -9,10 +9,12 @@ from elastic_cp import InputError, Result, erase, fit, inspect, track
 from elastic_cp.client.results import label_tables
 from elastic_cp.client.results.summary import Origin
 from elastic_cp.model.block import Block
+from elastic_cp.model.paging.paged import paged
 from elastic_cp.tensor.labelling import users
 from tests.cli.running import TAP_MODES, taps
 from tests.cli.travellers import what_changed
 from tests.client.handmade import even_matrices, labels_in, write_result
+from tests.simulation.spills import small_pool
 
 ADDRESS = "ann@example.org"
 MONDAY = pd.Timestamp("2025-03-03")
@@ -148,13 +150,17 @@ def test_users_are_counted_as_a_set_counts_them(monkeypatch, seed):
 
 @pytest.mark.parametrize("kind", [np.uint8, np.uint16, np.float32, np.float64])
 @pytest.mark.parametrize("measured", [1 << 21, 100])
-def test_the_busiest_users_sums_are_bounded_and_closely_if_all_are_read(monkeypatch, kind, measured):
+@pytest.mark.parametrize(("at_once", "is_paged"), [(1 << 16, False), (20, False), (20, True)])
+def test_the_busiest_users_sums_are_bounded_and_closely_if_all_are_read(
+    monkeypatch, kind, measured, at_once, is_paged
+):
     random = np.random.default_rng(0)
     dense = random.poisson(random.lognormal(-1, 1, (60, 1, 1)) * random.random((8, 1)) * random.random(12))
     cells, values = np.argwhere(dense), dense[dense > 0].astype(kind)
-    block = Block(
-        (8, 60, 12), 1, np.searchsorted(cells[:, 0], np.arange(61)), cells[:, 1:].astype("u2"), values
-    )
+    entries = [cells[:, 1:].astype("u2"), values]
+    entries = [paged(small_pool(), own, 7) for own in entries] if is_paged else entries
+    block = Block((8, 60, 12), 1, np.searchsorted(cells[:, 0], np.arange(61)), *entries)
+    monkeypatch.setattr(users, "_ENTRIES_AT_ONCE", at_once)
     monkeypatch.setattr(users, "_MEASURED_ENTRIES", measured)
     for mode, other in ((0, 2), (2, 1)):
         true = np.sort(dense.sum(axis=other).T)[:, 1 - users.HANDFUL :]

@@ -60,13 +60,32 @@ def top_users_in(block: Block, mode: int, totals: Array) -> Array:
         least = some[max(0, some.cumsum().searchsorted(some.sum() * (1 - _MEASURED_ENTRIES / entries)) - 1)]
     is_read = totals > least
     for giant in np.flatnonzero(totals > totals.sum() * max(0.01, _GIANT / (len(totals) or 1))):
-        rows = block.indices[block.starts[giant] : block.starts[giant + 1], column]
-        is_read[giant] = not HANDFUL <= size < 2 * len(np.unique(rows[:: 1 + len(rows) // _ENTRIES_AT_ONCE]))
-    slices, tops = np.flatnonzero(is_read), np.full((size, HANDFUL - 1), float(least))
-    cells = block.indices, block.indices.shape[1], block.indices.itemsize, column
-    values = block.values, block.values.itemsize, block.starts
-    call("entries_top_users", *cells, *values, slices, len(slices), HANDFUL - 1, np.zeros(size), tops)
-    return coded(tops)
+        first, end = block.starts[giant : giant + 2]
+        some = block.indices.take(np.arange(first, end, 1 + (end - first) // _ENTRIES_AT_ONCE), axis=0)
+        is_read[giant] = not HANDFUL <= size < 2 * len(np.unique(some[:, column]))
+    return coded(_largest_sums(block, size, column, np.flatnonzero(is_read), least))
+
+
+def _largest_sums(block: Block, size: int, column: int, slices: Array, least: float) -> Array:
+    """It reads few entries at once, since the block may be in pages on the disk."""
+    tops, sums = np.full((size, HANDFUL - 1), float(least)), np.zeros(size)
+    ends, at = block.starts[slices + 1], 0
+    while at < len(slices):
+        first = block.starts[slices[at]]
+        own = slices[at : ends.searchsorted(first + _ENTRIES_AT_ONCE, "right")]
+        at += len(own) or 1
+        end = ends[at - 1]
+        runs = (slice(low, min(low + _ENTRIES_AT_ONCE, end)) for low in range(first, end, _ENTRIES_AT_ONCE))
+        pieces = ((block.indices[run], block.values[run]) for run in runs)
+        if not len(own):  # One long slice.
+            whole = sum(np.bincount(cells[:, column], abs(values), size) for cells, values in pieces)
+            tops = np.sort(np.column_stack([tops, whole]))[:, 1:].copy()
+            continue
+        for cells, values in pieces:
+            entries = cells, cells.shape[1], cells.itemsize, column, values, values.itemsize
+            starts = block.starts[own[0] : own[-1] + 2] - first
+            call("entries_top_users", *entries, starts, own - own[0], len(own), HANDFUL - 1, sums, tops)
+    return tops
 
 
 def coded(sums: Array) -> Array:
