@@ -4,16 +4,19 @@ import deltalake
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
+import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
 
 from elastic_cp import Result
-from tests.cli.test_docs import blocks, desk, follow  # noqa: F401
+from tests.cli.test_docs import blocks, desk, follow, generate_the_weeks  # noqa: F401
 
 
 def test_the_recipes(desk, monkeypatch):  # noqa: F811
     types = pyarrow.csv.ConvertOptions(column_types={"time": pa.timestamp("us")})
     rows = pyarrow.csv.read_csv("taps/week-1/taps.csv", convert_options=types)
+    pq.write_table(rows, "taps/week-1/taps.parquet")  # As the tutorial generates it.
+    (desk / "taps/week-1/taps.csv").unlink()
     deltalake.write_deltalake("lake/taps", rows)
     monkeypatch.setenv("PYICEBERG_CATALOG__LAKE__URI", uri := f"sqlite:///{desk}/catalog.db")
     (catalog := SqlCatalog("lake", uri=uri, warehouse=str(desk))).create_namespace("city")
@@ -39,3 +42,10 @@ def test_the_recipes(desk, monkeypatch):  # noqa: F811
     assert names["routes"].summary.total == len(names["journeys"].fetchall())
     assert "Mill Lane → Northgate" in (desk / "routes.html").read_text()
     assert Result("from-delta").summary.total == len(rows) and "18,000" in answers["inspect"]
+
+
+def test_the_journeys_of_the_generated_weeks(desk):  # noqa: F811
+    generate_the_weeks()
+    (recipe,) = (block for block in blocks("recipes.md", "python") if "journeys" in block)
+    exec(f"import elastic_cp\n{recipe}", names := {})
+    assert names["routes"].summary.total == len(names["journeys"].fetchall()) > 0
