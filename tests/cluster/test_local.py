@@ -1,3 +1,4 @@
+import contextlib
 import os
 import signal
 import subprocess
@@ -13,7 +14,7 @@ from elastic_cp.cluster import local
 from elastic_cp.cluster.config import ClusterConfig, connect
 from elastic_cp.errors import ElasticError, InputError
 from tests.cluster.echo import ENTRY, WhoAreYou
-from tests.cluster.waiting import eventually, has_ended
+from tests.cluster.waiting import eventually, found_in, has_ended
 
 
 def answers(folder):
@@ -73,7 +74,9 @@ def test_a_single_node_gets_a_spare_that_stays(folder):
 def test_folders_are_private(folder):
     local.up(folder, 1, entry=ENTRY)
     eventually(lambda: "listens on 127.0.0.1" in (folder / "nodes/node-0/node.log").read_text())
-    assert [path for path in (folder, *folder.rglob("*")) if path.stat().st_mode & 0o077] == []
+    for path in (folder, *found_in(folder, "**/*")):
+        with contextlib.suppress(FileNotFoundError):  # A running node's temporary file.
+            assert not path.stat().st_mode & 0o077, path
 
 
 def test_up_leaves_a_folder_of_other_things_alone(tmp_path):

@@ -65,7 +65,8 @@ class Gateway:
         self.process.communicate()
 
     def entries(self):
-        return [json.loads(line) for line in self.audit.read_text().splitlines()]
+        *whole, _being_written = self.audit.read_bytes().split(b"\n")
+        return [json.loads(line) for line in whole]
 
     def request(self, method, path, token=None, body=None, **headers):
         """Returns the response, with its whole `body`."""
