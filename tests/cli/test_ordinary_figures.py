@@ -11,12 +11,13 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
 @pytest.mark.parametrize("mode", ["fare", "day_type"])
-def test_a_lowest_code_that_gives_way_to_a_highest_is_drift(tmp_path, mode):
+@pytest.mark.parametrize("taps", [99.0, 9000.0])
+def test_a_lowest_code_that_gives_way_to_a_highest_is_drift(tmp_path, mode, taps):
     results = []
     for start in (1, 2):
         labels = {"card": list(range(50)), "station": ["a", "b", "c"], mode: list(range(start, start + 3))}
-        results.append(write_result(tmp_path / f"{start}", labels, even_matrices(labels, 1), [9000.0]))
-        add_sums(results[-1].path, "own", labels, even_matrices(labels, 1), [9000.0])
+        results.append(write_result(tmp_path / f"{start}", labels, even_matrices(labels, 1), [taps]))
+        add_sums(results[-1].path, "own", labels, even_matrices(labels, 1), [taps])
     assert any(track(results)["drifted"].to_pylist())
 
 

@@ -13,11 +13,11 @@ STATIONS = ["<b>Bank", "Harbour", "Mill Lane", "Zoo"]
 STILL = [0.0, 0.0, 0.5, 0.5]
 
 
-def week(folder, number, columns, is_warm=False, mode="station", **changes):
+def week(folder, number, columns, is_warm=False, mode="station", taps=1000.0, **changes):
     labels = {"card": [f"card-{number + card}" for card in range(30)], mode: STATIONS}
     matrices = [np.full((30, len(columns)), 1 / 30), np.transpose(columns)]
     origin = Origin("", f"job-{number - 1}", 2, []) if is_warm else None
-    weights = [1000.0 * (number + 1)] + [1000.0] * (len(columns) - 1)
+    weights = [taps * (number + 1)] + [taps] * (len(columns) - 1)
     changes |= {"job": f"job-{number}", "warm_start": origin}
     result = write_result(folder / f"week-{number}", labels, matrices, weights, **changes)
     add_sums(result.path, "own", labels, matrices, weights)
@@ -29,15 +29,16 @@ def moving(folder, **changes):
     return [week(folder, n, [[1 - part, part, 0, 0], STILL], n > 0, **changes) for n, part in parts]
 
 
-def test_small_steps_add_up_to_a_drift(tmp_path):
-    table = track(moving(tmp_path), out=[tmp_path / "t.html", tmp_path / "t.parquet"])
+@pytest.mark.parametrize("taps", [100.0, 1000.0])
+def test_small_steps_add_up_to_a_drift(tmp_path, taps):
+    table = track(moving(tmp_path, taps=taps), out=[tmp_path / "t.html", tmp_path / "t.parquet"])
     cosines = [(1 - part) / np.hypot(part, 1 - part) for part in (0, 0.2, 0.4, 0.6)]
     np.testing.assert_allclose(table["similarity"], [*cosines, 1, 1, 1, 1], atol=1e-4)
     assert table["drifted"].to_pylist() == [False, False, True, True, *[False] * 4]
     assert (
         table["share"][0].as_py() == pytest.approx(1 / 2) and pq.read_table(tmp_path / "t.parquet") == table
     )
-    assert table["weight"][4:].to_pylist() == pytest.approx([1000] * 4, rel=0.01)
+    assert table["weight"][4:].to_pylist() == pytest.approx([taps] * 4, rel=0.01)
     page = (tmp_path / "t.html").read_text()
     assert "1 of 2 drifted" in page and "first in result 3" in page and "is now <bdi>Harbour</bdi>" in page
     assert "&lt;b&gt;Bank" in page and "<b>Bank" not in page and "card-" not in page and "week-" not in page

@@ -82,11 +82,17 @@ def test_a_nodes_blocks_add_their_counts_up_before_an_heir_gets_them():
     play(story, World(0, 4))
 
 
-@pytest.mark.parametrize(("residual", "moves"), [(1.0, False), (1000.0, True)])
-def test_a_slow_machine_keeps_its_work_if_the_fit_ends_sooner_than_a_move_would(residual, moves, monkeypatch):
+@pytest.mark.parametrize(
+    ("residual", "moves", "exchanges", "slow_after_s"),
+    [(1.0, False, 7, 2), (1.0, False, 9, 1), (1000.0, True, 7, 1), (1000.0, True, 9, 1)],
+)
+def test_a_slow_machine_keeps_its_work_if_the_fit_ends_sooner_than_a_move_would(
+    residual, moves, exchanges, slow_after_s, monkeypatch
+):
     async def story(world, _):
-        job, slow = await training(world, exchanges=9, period_ms=600, method="sync"), followers(world)[0]
-        await asyncio.sleep(1)
+        job = await training(world, exchanges=exchanges, period_ms=600, method="sync")
+        slow = followers(world)[0]
+        await asyncio.sleep(slow_after_s)
         slow.slowness = 3
         record = await finished(world, job)
         assert slow.machine in world.roster.slow

@@ -1,7 +1,7 @@
 """A failure in the search costs the lost searchers' trials, and a time limit cuts trials short."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from elastic_cp.model.training.budget import REFIT_SHARE
 from elastic_cp.protocol.core import registry
 from elastic_cp.protocol.core.ports import Entry
 from elastic_cp.protocol.core.records import JobRecord
+from elastic_cp.protocol.epochs.session import Session
 from elastic_cp.protocol.load import copies
 from elastic_cp.protocol.search import generation_steps
 from elastic_cp.protocol.search.messages import RunTrial
@@ -221,14 +222,18 @@ def test_the_survivors_search_on_while_a_lost_block_is_brought_back(monkeypatch)
 @pytest.mark.parametrize("is_wide", [True, False])
 def test_one_owner_of_a_wide_tensor_fetches_what_was_found_for_the_others(is_wide, monkeypatch):
     monkeypatch.setattr(epoch_start, "is_wide", lambda _: is_wide)
-    first_rows, fetching, asked_for = Serving.first_rows, set(), []
+    first_rows, fetch, fetching, asked_for = Serving.first_rows, Session.first_rows, defaultdict(set), []
 
     async def noted(self, asked):
-        fetching.add(self)
-        asked_for.append(asked.labels)
+        asked_for.append(asked)
         return await first_rows(self, asked)
 
+    async def fetched(self, file):
+        fetching[file.name].add(self.host.me)
+        return await fetch(self, file)
+
     monkeypatch.setattr(Serving, "first_rows", noted)
+    monkeypatch.setattr(Session, "first_rows", fetched)
 
     async def story(world):
         job = await users.submit(world, exchanges=2, grid=GRID, owners=2)
@@ -236,5 +241,6 @@ def test_one_owner_of_a_wide_tensor_fetches_what_was_found_for_the_others(is_wid
 
     play(story, World(0))
     assert len(asked_for) > 1
-    assert all(asked_for)
-    assert len(fetching) == (1 if is_wide else len(asked_for))
+    assert all(each.labels for each in asked_for)
+    (found,) = {each.file.name for each in asked_for}
+    assert len(fetching[found]) == (1 if is_wide else len(asked_for))

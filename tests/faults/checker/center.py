@@ -344,10 +344,9 @@ class Replay:
         if rule.mass is not None and is_plain and problem.settings.method == "elastic":
             before, self._ratio = np.sum(rule.mass, axis=1) / problem.totals.total
             is_between = has_guess and not rule.anew
-            if is_between and replaces_one:
-                is_right = abs(self._ratio - 1) < 0.5 / len(self._sequences)
-            else:
-                is_right = abs(self._ratio - (before if is_between else 1)) < 1e-3
+            is_right = abs(self._ratio - 1) < (0.5 / len(self._sequences) if is_between else 1e-3)
+            if is_between and not replaces_one:
+                is_right &= abs(self._ratio - before) < 1e-3
             self._require(is_right, ONCE, f"step {step} has {self._ratio} of them")
 
     def _require(self, holds, rule, detail):
