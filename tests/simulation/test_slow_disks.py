@@ -167,3 +167,13 @@ def test_a_loaded_job_goes_on_with_two_copies_while_one_disk_of_three_is_full():
         assert fewest_copies(world, world.records[job].latest) == 2
 
     World(0, 3).run(story)
+
+
+@pytest.mark.parametrize("hung", range(4))
+def test_an_upload_goes_round_a_hung_disk(hung):
+    async def story(world):
+        resume = world.places[hung].platter.hang()
+        await asyncio.wait_for(users.submit(world, upload=True), FIRST_PATIENCE_S / 2)
+        resume()
+
+    play(story, World(0, 4))

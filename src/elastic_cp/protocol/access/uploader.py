@@ -174,7 +174,9 @@ class Uploader:
             having.append(members[replica_holder.id])
 
         try:
-            return await replicate(put, list(map(ReplicaHolder.of, chosen)), SAVED_AT_COPIES, scope)
+            return await replicate(
+                put, list(map(ReplicaHolder.of, chosen)), SAVED_AT_COPIES, scope, self._network
+            )
         finally:
             scope.close()
 

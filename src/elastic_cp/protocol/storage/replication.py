@@ -3,8 +3,10 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
+from elastic_cp.protocol.core.peers import Caller, ask
 from elastic_cp.protocol.core.ports import Refused, Unreachable
 from elastic_cp.protocol.core.tasks import Scope, Signal, beside, every, now
+from elastic_cp.protocol.core.watched_disk import GetDiskWait
 from elastic_cp.protocol.core.zones import Zoned, only_zone
 from elastic_cp.protocol.storage.messages import ReplicaHolder
 
@@ -25,13 +27,13 @@ async def replicate(
     replica_holders: Sequence[ReplicaHolder],
     copies: int,
     scope: Scope,
-    writing_s: Callable[[ReplicaHolder], Awaitable[float]] | None = None,
+    caller: Caller | None = None,
 ) -> tuple[str, ...]:
     """Starts `copies` copies, and returns the holders once the file is saved. The rest follow within `scope`.
 
     Replica holders must be on different machines. One that fails is replaced by the next: the next in another
-    zone, if the other copies share one. One more is asked if the file waits only for slow disks. `writing_s`
-    says for how long a replica holder's has been at one write.
+    zone, if the other copies share one. One more is asked if the file waits only for slow disks, which
+    the `caller` finds out.
     """
     waiting = list(replica_holders)
     chosen: list[ReplicaHolder] = []
@@ -65,12 +67,16 @@ async def replicate(
     def would_save(replica_holder: ReplicaHolder) -> bool:
         return replica_holder not in holders and is_saved([*holders, replica_holder], replica_holders)
 
+    async def writing_s(replica_holder: ReplicaHolder) -> float:
+        wait = caller and await ask(caller, replica_holder.address, GetDiskWait(), SLOW_COPY_S)
+        return wait.writing_s if wait else 0.0
+
     async def go_round_slow_disks() -> None:
         nonlocal busy
         began = now()
         await changed.until(lambda: holders)
         slow_s = max(SLOW_COPY_S, SLOWER * (now() - began))
-        while writing_s and any(map(would_save, waiting)):
+        while caller and any(map(would_save, waiting)):
             await asyncio.sleep(slow_s)
             waits_s = await every(map(writing_s, filter(would_save, chosen)))
             if min(waits_s, default=0.0) >= slow_s / 2 and any(map(would_save, waiting)):
