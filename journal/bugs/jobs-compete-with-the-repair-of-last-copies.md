@@ -40,6 +40,8 @@ We did not repeat the runs with a kill every 4 s.
 | The wait for third copies | It showed nowhere. | The job says so, and `status` has a note for either wait. |
 
 The leader cannot see bytes move, so the minute is between whole files. If no file arrives in a minute on a thin link, jobs go on, and stop again when one does. A shorter bound would do that on links where the repair needs them most.
-The hung and full disks were tried in the simulator only.
+On six real machines with one target frozen by `fsfreeze`, all 37 last copies had a second after 10 s, in one run. Another model-run test had seen 60 s before. Full disks and the hung sender were tried in the simulator only.
+
+In one such run the submission itself took a minute. An upload waited for a hung disk, since only a node's own saves asked another machine beside a slow one. Both now do, and `test_an_upload_goes_round_a_hung_disk` in `test_slow_disks.py` shows it.
 
 **Tests.** In `tests/simulation/test_vanishing.py`: the former expected failure, a job at work with and without the leader's loss, and full disks. `test_a_job_waits_for_last_copies_but_not_for_long` demanded the limit that was the bug. Its successor demands the same limit of the wait for third copies.

@@ -10,13 +10,15 @@ Status: fixed.
 | The leader held its notes back until it had read the ended jobs. | It answers at once, and says that it is still reading. Only the datasets' states wait, and a client then reads the ended jobs only for a dataset with an erasure. |
 | A listing that took over 2.5 s counted as the ledger's silence, although its pages came. | Each page ends the silence. Writes are judged as before, since their reads may succeed while they fail. |
 
+The same script then took 1.4 s for 7.3, in one run each. `jobs`, and an erasure's list of the jobs that may hold its labels, still need the whole history.
+
 **Tests.** `test_the_status_needs_no_history` in `tests/simulation/test_long_history.py`, and the long listing in `test_ledger_patience.py`.
 
 ## A lone ledger host needed 153 s to start
 
 The same test found this, after a burst of 40,000 keys. The host checks that each new key is in etcd's log, and searched the whole log once for each. Keys of one length begin with the same three bytes there, so it now goes through the log once for each length.
 
-**Test.** `test_the_log_is_not_searched_once_for_each_key` in `tests/cluster/test_lone_ledgers_keys.py` counts the bytes searched.
+**Test.** `test_the_log_is_not_searched_once_for_each_key` in `tests/cluster/test_lone_ledgers_keys.py` counts the bytes searched. The start itself was not timed again.
 
 ## A node that was paused at a takeover was given up after 4.5 s
 
