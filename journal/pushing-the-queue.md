@@ -15,6 +15,8 @@ These are single runs, model-run, on four machines of one node with three etcd m
 
 Only 135 of the 11,000 jobs of the turnover ran to their end, since four cores finish about two a second. So it tested the queue and the ledger, and not what ended jobs leave on the nodes.
 
+**Open: a crowd still gets little done under a fault every 10 to 20 s on a starved host.** Twelve clients filled the queue while leaders were killed, paused and cut off, and other tests shared the cores. Of 1,103 accepted jobs none was lost or listed twice, and the bound held. But only 17 ended in the last 50 s of faults, and after two of the faults most jobs showed `no answer from the coordinator` for 5 s or more. We did not trace where that time goes.
+
 ## Not tried, or not found
 
 - **A real cap on memory by cgroup.** The test machine's processes are in a group that its own supervisor manages, and we made none inside or beside it. `tests/test_limits.py` tests how the limits of both versions are read, with forged files.

@@ -68,7 +68,7 @@ async def replicate(
         return replica_holder not in holders and is_saved([*holders, replica_holder], replica_holders)
 
     async def writing_s(replica_holder: ReplicaHolder) -> float:
-        wait = caller and await ask(caller, replica_holder.address, GetDiskWait(), SLOW_COPY_S)
+        wait = await ask(caller, replica_holder.address, GetDiskWait(), SLOW_COPY_S) if caller else None
         return wait.writing_s if wait else 0.0
 
     async def go_round_slow_disks() -> None:
