@@ -13,4 +13,4 @@ Cases: K10, K11
 
 **The closest case** is the default kind of `generate`, with seven earlier weeks. Of 400 unchanged weeks 13 listed something, and 17 without a mode of cards. One run of 75 had 8. Its riders are replaced week by week, so its counts wander from their mean.
 
-**Test.** `tests/benchmarks/test_changes.py`. Its expected failure on a change of 15% gave way to a test of the stated size. A test in `test_count_comparison.py` demanded that the total's interval miss without a finer mode. It now demands that the finer mode raise the noise fourfold. [The manual](../../docs/comparing.md#how-well-it-does) has the figures of a seed that nothing was tuned on.
+**Test.** `tests/benchmarks/test_changes.py`. It tests the stated size, and keeps the first aim, a change of 15% among such fares, as an expected failure. A test in `test_count_comparison.py` demanded that the total's interval miss without a finer mode. That interval now holds, so it demands that the finer mode raise the noise fourfold, and another test demands the misses where weeks differ ten times as much. [The manual](../../docs/comparing.md#how-well-it-does) has the figures of a seed that nothing was tuned on.

@@ -10,6 +10,8 @@ Status: fixed with a mode of cards (K9). Without one it is open (K8).
 
 **What failed.** With a card's whole week as the bound, a card that is always busy would hide one day's concert, and it did hide a holiday. A day now goes by the card's busiest day, and a shift that most labels share stays listed.
 
+A model-run test of d5f79e7e found two more faults. A card that was as busy in both weeks hid a third of its station (v2-1), so only the difference between the two sides' busiest counts now, and a fall beside such a card sums the input again too. And a gateway refuses an analyst's filter on a few cards, which passed for "no busy card" (v2-2). All cards are then summed by label, if that takes under 16.7 million cells. With more, the cell stays listed.
+
 **Without a mode of cards** nobody counts them. We worked through three ways, and built none.
 
 | Option | Why not |

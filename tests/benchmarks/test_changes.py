@@ -44,3 +44,10 @@ def test_intervals_hold_with_one_earlier_week_where_fares_vary():
 @pytest.mark.parametrize("earlier", [7, 1])
 def test_a_change_of_the_stated_size_is_found_nine_times_in_ten(name, earlier):
     assert sum(changes.stated(changes.FEEDS[name], earlier, seed=7, trials=20).sure) >= 18
+
+
+@pytest.mark.xfail(strict=True, reason="a change of 15% is too near what such fares ordinarily do")
+def test_planted_changes_are_found_where_fares_vary():
+    assert (
+        np.mean(changes.generated(changes.FEEDS["fares vary 3% a week"], 7, seed=7, trials=20).found) >= 0.95
+    )

@@ -145,7 +145,7 @@ def numbers(texts):
 
 
 def assert_reported(quarter, table, text):
-    """It names the dates of the `table`, and has their counts. Gives how many stations' it has."""
+    """It names the dates of the `table`, and has their counts."""
     after, before = (table.schema.metadata[key].decode() for key in (b"after_dates", b"before_dates"))
     assert re.findall(r"\d{4}-\d\d-\d\d", text)[:4] == [after[:10], after[-10:], before[:10], before[-10:]]
     total = quarter.without_the_outages_weekday(table).sides(table, "fare").sum()
@@ -156,11 +156,15 @@ def assert_reported(quarter, table, text):
     found = re.findall(rf"(Stop \d\d|Quay|Newtown) has [^.]*?from {NUMBER} to {NUMBER}", text)
     for name, *figures in found:
         assert numbers(figures) == pytest.approx(truth.loc[name], abs=0.51)
-    return len(found)
+    figured = table.to_pandas().query("listed and before > 0 and after > 0").label.dropna()
+    assert len(found) >= min(4, np.count_nonzero(figured != WITHHELD))
+    new = re.findall(rf"(Quay|Newtown) is new, with {NUMBER}", text)
+    assert all([0, *numbers([own])] == list(truth.loc[name]) for name, own in new)
 
 
 def test_the_report_has_the_dates_and_figures_of_the_table(quarter, series):
-    assert sum(assert_reported(quarter, asked(own, by="station"), what_changed(own)) for own in series)
+    for result in series:
+        assert_reported(quarter, asked(result, by="station"), what_changed(result))
 
 
 def test_the_command_a_later_input_and_a_copy_have_them_too(cluster, quarter, series, tmp_path):

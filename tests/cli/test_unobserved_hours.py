@@ -99,9 +99,18 @@ def test_an_hour_that_the_input_cuts_short_is_no_change(cluster, start, end, opt
     result = fit(taps, 1, modes=MODES, cluster=cluster, **options, **named)
     with pytest.warns(UserWarning, match="cut short"):
         assert not listed(changes(result, by="hour-of-week"))
-    earlier = fit(taps, 1, modes=MODES, cluster=cluster, **options, **period(0))
-    assert not listed(changes(earlier, taps, by="hour-of-week", cluster=cluster, **period(7)))
-    assert not anomalies(earlier, taps, ["hour-of-week"], **period(7))
+    is_earlier = taps.time < at(7, 4 * bool(options))
+    first, second = (period(0), period(7)) if options else ({}, {})
+    earlier = fit(taps[is_earlier], 1, modes=MODES, cluster=cluster, **options, **first)
+    assert not listed(changes(earlier, taps[~is_earlier], by="hour-of-week", cluster=cluster, **second))
+    assert not anomalies(earlier, taps[~is_earlier], ["hour-of-week"], **second)
+
+
+@pytest.mark.parametrize(("closed", "hour"), [((at(13, 22), at(14)), 167), ((at(7), at(7, 2)), 0)])
+def test_a_closure_at_a_named_end_is_listed(cluster, closed, hour):
+    taps = all_day(3)[lambda own: ~own.time.between(*closed)]
+    earlier = fit(taps, 1, modes=MODES, cluster=cluster, **period(0))
+    assert str(hour) in listed(changes(earlier, taps, by="hour-of-week", cluster=cluster, **period(7)))
 
 
 @pytest.mark.parametrize("is_stored", [False, True])
@@ -141,7 +150,9 @@ def test_another_mix_of_weekdays_is_no_move_of_the_total(cluster):
     taps = taps[(taps.time.dt.day_of_week < 5) | (taps.index % 4 == 0)]
     earlier = fit(taps, 1, modes=["card", "station", "time:hour"], cluster=cluster, **period(0, 12))
     assert not anomalies(earlier, taps, ["station"], **period(14))
-    assert anomalies(earlier, taps[::3], ["station"], **period(14))
+    for days in (5, 7):
+        assert not anomalies(earlier, taps, ["station"], **period(14, days))
+        assert anomalies(earlier, taps[taps.index % 3 > 0], ["station"], **period(14, days))
 
 
 def test_anomalies_says_so_if_it_takes_unlike_totals_for_equally_long_periods(cluster):

@@ -330,6 +330,16 @@ def test_one_busy_card_is_no_anomaly(cluster, by, busy_week):
     assert not anomalies(earlier, taps[1], by, lookup=districts() if "district" in by else None)
 
 
+@pytest.mark.parametrize("times", [0.5, 1.5])
+def test_a_steady_busy_card_hides_no_move_of_the_other_riders(cluster, times):
+    before, after = (with_a_busy_card(week(number)) for number in (0, 1))
+    is_there = (after.station == "Stop 04") & (after.card != "X")
+    more = week(1, seed=1).query("station == 'Stop 04'")[::2]
+    after = pd.concat([after, more]) if times > 1 else after[~is_there | (after.index % 2 == 0)]
+    found = anomalies(fit(before, 1, modes=MODES, cluster=cluster), after, ["station"])
+    assert [own.labels["station"] for own in found] == ["Stop 04"]
+
+
 def test_a_card_that_is_always_busy_hides_no_concert_and_no_holiday(cluster):
     before, after = (
         pd.concat([own, own[:3000].assign(card="X", station="Stop 04")]) for own in map(week, (0, 1))

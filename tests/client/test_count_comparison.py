@@ -153,6 +153,18 @@ def test_a_fall_must_exceed_the_rise_in_incomplete_rows_and_the_erased_ones():
     )
 
 
+def test_a_totals_interval_holds_only_beside_a_finer_mode_where_weeks_differ_far_more_than_usual():
+    random, alone, beside = np.random.default_rng(1), 0, 0
+    for _ in range(20):
+        rates = np.outer(STATIONS, [6, 3, 1])[..., None] * random.lognormal(0, 0.4, (40, 3, 2))
+        cells = random.poisson(rates[..., None] * SHAPE).reshape(40, 3, 14).astype(float)
+        stations, total = compare(counts_of(cells.sum(axis=1))), counts_of(cells.sum(axis=(0, 1))[None])
+        one, other = compare(total).total, compare(total, finer=lambda own=stations: own).total
+        alone += not one.low < 0 < one.high
+        beside += not other.low < 0 < other.high
+    assert alone >= 10 and beside <= 1
+
+
 def test_few_labels_vary_as_a_finer_modes_do_while_there_is_one_earlier_week():
     """Each station's riders at each fare differ by 4% between the weeks, on all days alike."""
     random, alone, beside = np.random.default_rng(1), 0, 0

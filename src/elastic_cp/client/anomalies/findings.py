@@ -15,7 +15,7 @@ from elastic_cp.client.anomalies.periods import Axis, Period, calendar_scales, c
 from elastic_cp.client.anomalies.question import WEEKDAY, Question
 from elastic_cp.client.anomalies.stored import stored
 from elastic_cp.client.anomalies.units import common_unit, label_worths, require_like_unit, require_like_value
-from elastic_cp.client.changes.verdict import CLOSED
+from elastic_cp.client.changes.verdict import CLOSED, WIDE_SPREAD
 from elastic_cp.client.changes.weeks import Slack, Weeks
 from elastic_cp.client.groups import Grouping
 from elastic_cp.client.notes import warn
@@ -114,15 +114,15 @@ def findings(
         elif len(held) == len(axes) and not left_out and (kept := stored(result, wider, axes, own)):
             own, part = kept[0], part * kept[1]
         earlier.append(own)
-        ratio, doubt = (
-            (1.0, None) if clock else length_ratio(margin, options, result.summary, result.weights.sum())
-        )
+        ratio, doubt = (1.0, None) if clock else length_ratio(margin, options, result)
         if doubt:
             warn(doubt, DaysLeftOut, 3)
         parts.append(part / ratio)
     is_judged, are_whole = _whole_days(now, earlier)
     if asked.is_by_hour:
-        shares = shares * _uncut(now, earlier[0], options.day_starts_s // HOUR_S)
+        shares = shares * _uncut(
+            now, earlier[0], options, msgspec.convert(results[0].summary.options, InputOptions)
+        )
     is_compared = is_judged[:, None] & functools.reduce(np.logical_or, parts, np.zeros(now.cells.shape, bool))
     due = first.cells * shares * is_judged[:, None]
     _name_the_unknown(now.cells * is_judged[:, None], due, is_compared, results[0])
@@ -140,6 +140,10 @@ def findings(
         odd = [hour for own in (ends, *spans) for _, hour in clock_changes(dates_between(own), options)]
         share = min(0.5, now.timeline.week()[:, odd[:1]].sum() / now.timeline.week().sum())
         dimmed, dimmed_before = max(dimmed, share), max(dimmed_before, share)
+    if (share := max(dimmed, dimmed_before)) > WIDE_SPREAD:
+        warn(
+            f"outages may have taken {share:.0%} of any count, so no smaller move is listed", CellsLeftOut, 3
+        )
     slack = Slack(max(-more, 0), dimmed_before), Slack(max(more, 0) + erased * due.sum(), dimmed)
     cells = Weeks(sums, exposure, label_worths([margin, *filter(None, inputs)], axes), *slack)
     shape, count_of_modes = [len(axis.labels) for axis in axes], len(asked.modes)
@@ -182,14 +186,17 @@ def findings(
     ]
 
 
-def _uncut(now: Period, before: Period, first_hour: int) -> Array:
+def _uncut(now: Period, before: Period, options: InputOptions, fitted: InputOptions) -> Array:
     """By weekday and hour: 0 where an end of either input has cut it short."""
-    found = np.ones((1, *now.cells.shape[1:]))
-    for own, other in ((now, before), (before, now)):
+    found, first_hour = np.ones((1, *now.cells.shape[1:])), options.day_starts_s // HOUR_S
+    for own, other, its in ((now, before, options), (before, now, fitted)):
         if own.is_counted and own.timeline and other.timeline and other.has_true_hours:
             usual = other.timeline.week() / np.maximum(other.weekdays, 1)[:, None]
-            for day, step in ((min(own.timeline.days), 1), (max(own.timeline.days), -1)):
-                hours = cut_short(own.timeline.days[day], usual[day % DAYS_A_WEEK], first_hour, step)
+            for day, step, end in (
+                (min(days := own.timeline.days), 1, its.since),
+                (max(days), -1, its.until),
+            ):
+                hours = cut_short(days[day], usual[day % DAYS_A_WEEK], first_hour, step, is_named=bool(end))
                 found[0, day % DAYS_A_WEEK, hours] = 0
     return found
 

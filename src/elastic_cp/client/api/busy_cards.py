@@ -1,10 +1,9 @@
 """Takes out the anomalies that one very busy card can have made by coming or going.
 
-The earlier periods' busiest cards were counted by their fits. The input's are counted only where a rise that
-one could make is listed.
+The earlier periods' busiest cards were counted by their fits. The input's are counted only where a move that
+one could make is listed. A card that is as busy on both sides has made nothing.
 """
 
-import contextlib
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
@@ -18,7 +17,7 @@ from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.label_tables import texts_of
 from elastic_cp.client.results.layout import OWN
 from elastic_cp.client.results.modes import time_of
-from elastic_cp.errors import InputError
+from elastic_cp.errors import Forbidden, InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import Filter
@@ -67,27 +66,35 @@ def beyond_one_card(
         if sums := each.sums(OWN):
             before = merged(before, sums.busiest, lambda known, own, share=share: known + share * own)  # type: ignore[misc]
     now: list[Busiest] = [{}, {}]
-    if rises := [cells for at, cells in doubted.items() if found[at].observed > found[at].expected]:
-        with contextlib.suppress(InputError):  # So many cards use those labels that none can matter.
-            now = _of_the_input(result, rises, days, sum_by)
+    if due := [
+        cells
+        for at, cells in doubted.items()
+        if found[at].observed > found[at].expected or _most(before, cells)
+    ]:
+        try:
+            now = _of_the_input(result, due, days, sum_by)
+        except InputError:  # Too many cards use those labels to be counted.
+            return list(found)
 
     def stands(own: Anomaly, cells: Cells) -> bool:
-        gap = abs(own.observed - own.expected)
-        is_of_a_day = sum(label is not None for label in own.labels.values()) > len(cells)
-        cards = now[is_of_a_day] if own.observed > own.expected else before
-        by_mode = (
-            sum(cards.get(mode, {}).get(label, 0) for label in its)
-            for mode, its in cells.items()
-            if mode in cards
-        )
-        card = min([cards.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0), *by_mode])
-        card *= PEAK / DAYS_A_WEEK if is_of_a_day and cards is before else 1
+        gap, had, has = abs(own.observed - own.expected), _most(before, cells), _most(now[0], cells)
+        card = has - had if own.observed > own.expected else had - has
+        if sum(label is not None for label in own.labels.values()) > len(cells):  # It is of one day.
+            rise = _most(now[1], cells) - had / DAYS_A_WEEK
+            card = rise if own.observed > own.expected else card * PEAK / DAYS_A_WEEK
         return 3 * card <= gap or own.score * (1 - card / gap) >= LEAST_DAY_SCORE
 
     return [own for at, own in enumerate(found) if at not in doubted or stands(own, doubted[at])]
 
 
-def _of_the_input(result: ResultFolder, rises: Sequence[Cells], days: int, sum_by: SumBy) -> list[Busiest]:
+def _most(cards: Busiest, cells: Cells) -> float:
+    by_mode = (
+        sum(cards[mode].get(own, 0) for own in labels) for mode, labels in cells.items() if mode in cards
+    )
+    return min([cards.get(WHOLE_INPUT, {}).get(WHOLE_INPUT, 0), *by_mode])
+
+
+def _of_the_input(result: ResultFolder, moves: Sequence[Cells], days: int, sum_by: SumBy) -> list[Busiest]:
     """In all of it, and on one weekday."""
     summary = result.summary
 
@@ -97,9 +104,9 @@ def _of_the_input(result: ResultFolder, rises: Sequence[Cells], days: int, sum_b
 
     if not (card := next(iter(summary.rider_modes), None)):
         return [{}, {}]
-    common = [mode for mode in rises[0] if all(mode in own for own in rises)][:1]
+    common = [mode for mode in moves[0] if all(mode in own for own in moves)][:1]
     totals = sum_by(
-        [card], tuple(among(mode, {label for own in rises for label in own[mode]}) for mode in common)
+        [card], tuple(among(mode, {label for own in moves for label in own[mode]}) for mode in common)
     )
     least = busiest.LEAST_ROWS_A_WEEK * max(1, days / DAYS_A_WEEK) * summary.event_worth
     if not len(rows := busiest.very_busy(totals.sums, least)):
@@ -109,8 +116,11 @@ def _of_the_input(result: ResultFolder, rises: Sequence[Cells], days: int, sum_b
         [own for own in result.modes if own.lower() in busiest.PLACES],
     )
     only, counts, labels = among(card, cards.as_text().to_list()), {}, {}
-    for mode in {*places, *(mode for own in rises for mode in own)} or result.modes[1:2]:
-        margin = sum_by([card, mode], (only,))
+    for mode in {*places, *(mode for own in moves for mode in own)} or result.modes[1:2]:
+        try:
+            margin = sum_by([card, mode], (only,))
+        except Forbidden:  # A gateway lets no analyst choose a few cards.
+            margin = sum_by([card, mode], ())
         counts[mode] = np.atleast_3d(margin.sums)[cards.positions_in(margin.labels[0])]
         labels[mode] = margin.labels[1]
     sizes = {mode: result.shape[result.mode_index(mode)] for mode in counts}

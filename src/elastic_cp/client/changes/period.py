@@ -32,6 +32,8 @@ class Period(msgspec.Struct, frozen=True):
     """By date, the part of any label's count that outages may have taken, where no mode places them."""
     clock_changes: Sequence[tuple[date, int]] = ()
     """The hours that were skipped or repeated."""
+    edges: Sequence[tuple[date, int, bool]] = ()
+    """The input's first date with 1 and its last with -1, each with whether it was named."""
     first_hour: int = 0
     worth: float = 1.0
     """Of a service day, and of an event."""

@@ -287,7 +287,7 @@ def observed_by(result: ResultFolder) -> Observed:
         raise CannotTell("the values are not known to be counts; if they are, fit with --value-is count")
     if DAY in sums.labels and not len(sums.labels[DAY]):
         raise CannotTell("no date is known to be a whole day; name the period with --since and --until")
-    return Observed(sums, _period(sums, summary.incomplete, summary))
+    return Observed(sums, _period(sums, summary.incomplete, summary, summary.ends))
 
 
 def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
@@ -296,7 +296,7 @@ def ends_of(summary: Summary, period: Period) -> tuple[date, date]:
     return (named[0], named[1]) if named[0] and named[1] else (period.dates[0], period.dates[-1])
 
 
-def _period(sums: Sums, rows: Incomplete | None, summary: Summary) -> Period:
+def _period(sums: Sums, rows: Incomplete | None, summary: Summary, ends: Sequence[date]) -> Period:
     """`rows` are those that it lacks for an empty cell."""
     mean_value = summary.mean_value
     dates, rows = (
@@ -321,6 +321,10 @@ def _period(sums: Sums, rows: Incomplete | None, summary: Summary) -> Period:
         0.0,
         _dimmed(sums),
         odd,
+        [
+            (day, step, bool(summary.options.get(name)))
+            for day, step, name in zip(ends, (1, -1), ("since", "until"), strict=False)
+        ],
         first_hour,
         _worth(summary) or 1.0,
     )
@@ -335,7 +339,7 @@ def _dimmed(sums: Sums) -> dict[date | None, float]:
 def _handed_on(result: ResultFolder, origin: Origin) -> Observed | None:
     if (sums := result.sums(EARLIER)) is None or (DAY in sums.labels and not len(sums.labels[DAY])):
         return None
-    period = _period(sums, origin.incomplete, result.summary)
+    period = _period(sums, origin.incomplete, result.summary, origin.dates)
     return _with_erased(Observed(sums, period), origin.dataset, result.summary)
 
 

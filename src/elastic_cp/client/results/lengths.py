@@ -10,13 +10,16 @@ import numpy as np
 
 from elastic_cp.client.changes.period import CannotTell
 from elastic_cp.client.changes.weeks import UNUSUAL
+from elastic_cp.client.results.folder import ResultFolder
+from elastic_cp.client.results.kept_sums import whole_days
 from elastic_cp.client.results.summary import Origin, Summary, stand_for_months
 from elastic_cp.model.block import Array
 from elastic_cp.tensor.days import calendar
-from elastic_cp.tensor.days.calendar import day_of, weekday_bounds
+from elastic_cp.tensor.days.calendar import DAYS_A_WEEK, day_of, weekday_bounds, weekdays_of
 from elastic_cp.tensor.days.period import period_of
 from elastic_cp.tensor.margins import Margin
 from elastic_cp.tensor.source import InputOptions
+from elastic_cp.tensor.sums.tables import DAY
 
 OF_A_DAY = 0.1
 """Of a week's total."""
@@ -43,11 +46,10 @@ def require_like_lengths(summary: Summary, earlier: Summary | Origin) -> None:
         raise CannotTell(f"{_UNKNOWN}; {NAME_THE_PERIOD} in both")
 
 
-def length_ratio(
-    margin: Margin, options: InputOptions, summary: Summary, total: float
-) -> tuple[float, str | None]:
-    """Of an input to a result of this `total`. In doubt, the possible one nearest the totals', and why."""
-    period, ratio = period_of(margin.days, options, margin.seen), float(margin.sums.sum() / total)
+def length_ratio(margin: Margin, options: InputOptions, result: ResultFolder) -> tuple[float, str | None]:
+    """Of an input to a result. With partial days, the possible one nearest the totals'. And any doubt."""
+    summary, period = result.summary, period_of(margin.days, options, margin.seen)
+    ratio = float(margin.sums.sum() / result.weights.sum())
     now = np.array(weekday_bounds(period.days, period.slight_days, period.partial_days))
     before = np.array(summary.weekday_bounds or [(count, count) for count in summary.weekdays])
     fitted = msgspec.convert(summary.options, InputOptions)
@@ -66,9 +68,21 @@ def length_ratio(
         note = f"an end of {subject} may not be a whole day, so its length is not certain; {NAME_THE_PERIOD}"
     elif not (stand_for_months(summary.dates) or np.allclose(now, most * before)):
         note = "the periods have other shares of the weekdays, which no mode tells apart; compare whole weeks"
-        ratios = (now / before.clip(1e-9))[now + before > 0]
-        least, most = ratios.min(), ratios.max()
+        least = most = _by_weekdays(now[:, 1], before[:, 1], margin, result) or most
     return float(np.clip(ratio, least, most)), note
+
+
+def _by_weekdays(now: Array, before: Array, margin: Margin, result: ResultFolder) -> float | None:
+    """From so many of each weekday, each as busy as in a period that has them all."""
+    known, sums = [{day: own.amount for day, own in margin.days}], whole_days(result)
+    if sums and (by_day := sums.over(DAY)) is not None:
+        known.insert(0, dict(zip(sums.labels[DAY].to_list(), by_day.tolist(), strict=True)))
+    for amounts in known:
+        weekdays = weekdays_of(np.array(list(amounts), int))
+        if (days := np.bincount(weekdays, minlength=DAYS_A_WEEK))[now + before > 0].all():
+            rates = np.bincount(weekdays, list(amounts.values()), DAYS_A_WEEK) / days.clip(1)
+            return float(now @ rates / (before @ rates or np.inf))
+    return None
 
 
 def _is_cut(summary: Summary) -> bool:

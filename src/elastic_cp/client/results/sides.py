@@ -165,16 +165,16 @@ class Sides:
         found = [(column, hour) for column, own in enumerate(dates) for day, hour in odd if day == own]
         if not (dates and HOUR in self.sums.labels and (table := self.sums.table(DAY, HOUR))):
             return found
-        by_hour, first = np.zeros((len(dates), HOURS_A_DAY)), 0
+        by_hour = np.zeros((len(dates), HOURS_A_DAY))
         by_hour[:, self.sums.labels[HOUR].values % HOURS_A_DAY] = table.values
-        for own in self.periods:
-            for column, step in ((first, 1), ((first := first + len(own.dates)) - 1, -1)):
+        for own, first in zip(self.periods, (0, len(self.periods[0].dates)), strict=False):
+            for day, step, is_named in (edge for edge in own.edges if edge[0] in own.dates):
+                column, rows = first + own.dates.index(day), by_hour / own.worth
                 if len(like := np.setdiff1d(np.flatnonzero(self.slots == self.slots[column]), column)):
-                    usual = np.median(by_hour[like], axis=0) / own.worth
-                    found += [
-                        (column, hour)
-                        for hour in cut_short(by_hour[column] / own.worth, usual, own.first_hour, step)
-                    ]
+                    cut = cut_short(
+                        rows[column], np.median(rows[like], axis=0), own.first_hour, step, is_named=is_named
+                    )
+                    found += [(column, hour) for hour in cut]
         return found
 
     @functools.cached_property
