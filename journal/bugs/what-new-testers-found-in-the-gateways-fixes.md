@@ -21,3 +21,16 @@ With the trips' column set aside, the first of the others was counted, so 250 de
 | A note of `anomalies` came only in the week in which a station's only rider stayed away. | It was printed when a row was removed. | It comes whenever the copy lacks labels of that mode. `test_like_the_keys.py` had demanded the leak, and now demands the note. | `test_the_note_of_withheld_anomalies_comes_whether_or_not_there_are_any` |
 | A local cluster's restore revived a revoked token, if the copy was an earlier release's or had been started. | Only the script that copies marked the nodes. | So does the one that restores. | `test_after_a_restore_tokens_wait_for_the_operator` |
 | A repeat that a proxy delivered twice failed both copies. | Each took the other's job for that of an earlier attempt, and deleted it. | Only a lower attempt's job goes. | `test_two_copies_of_one_attempt_leave_each_others_job_alone` |
+
+## Finds in the rule that replaced the lists
+
+A model-run test of `--riders` and of that day's other fixes found these. The tests are in `test_counted_riders.py` and `test_folders_of_riders.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A row's id called `uid` beat `card`, and an analyst got one rider's week. | A name let the long column skip the test of its rows. | Only `card` and `rider` do that, and they go before the other names. |
+| Even after `--riders card`, a fit with the mode `uid` showed that rider's station. | The count of each station's riders still went by the name. | It goes by the job's riders, where those are known. |
+| After an upgrade, the release's fits of an `account` stayed withheld, although the operator had said the word. | A job had only the schema of its time. | A job whose riders nothing told takes its dataset's later word, if that column is a mode. Its status still shows no figures. |
+| An analyst's `anomalies` listed one busy card's taps, which the keys leave out. | The gateway refused the program's own query of that card, and the refusal passed for "no card matters". | That query is not judged. Its sums only take anomalies out. |
+| `erase` left `800023taps.csv` and `cardAB800024.csv`. | Only a number at a word's end counted. | Any number of five digits does, with up to four letters on each side. |
+| An idle gateway refused the first call after `token confirm`. | It went by a list of up to 3.5 s before. | It reads again before it refuses, as for a new token. |

@@ -106,10 +106,12 @@ def test_no_name_of_a_file_or_a_plain_folder_reaches_the_ledger_or_a_log(tmp_pat
         assert bool(in_ledger_or_log) == (needle == job.id.encode()), in_ledger_or_log
 
 
-def test_an_id_that_is_glued_to_letters_leaves_the_nodes_and_a_result(tmp_path):
-    cards, result = [str(700021 + at) for at in range(12)], tmp_path / "result"
+@pytest.mark.parametrize(("start", "form"), [("", "card{}.csv"), ("", "{}taps.csv"), ("AB", "CARD{}v2.csv")])
+def test_an_id_that_is_glued_to_letters_leaves_the_nodes_and_a_result(tmp_path, start, form):
+    cards, result = [f"{start}{700021 + at}" for at in range(12)], tmp_path / "result"
+    names = [form.format(cards[0]), f"{cards[1]} refund.csv", form.format(cards[2])]
     (taps := tmp_path / "taps").mkdir()
-    for number, name in enumerate(["card700021.csv", "700022 refund.csv", "card700023.csv"]):
+    for number, name in enumerate(names):
         times = [f"2025-03-{3 + number:02} 08:{at:02}:07" for at in range(12)]
         save(taps / name, {"card": cards, "station": [f"S{at % 3}" for at in range(12)], "time": times})
     with Cluster.up(tmp_path / "cluster", 2) as cluster:
@@ -120,8 +122,10 @@ def test_an_id_that_is_glued_to_letters_leaves_the_nodes_and_a_result(tmp_path):
             dataset.erase({"card": cards[:2]})
             erase(result, {"card": cards[:2]})
             assert dataset.add(taps).files_added == 0
-            eventually(lambda: not places_of([b"card700021", b"700022 refund"], tmp_path / "cluster", result))
-            assert str(taps / "card700023.csv") in [own.path for own in Result(result).summary.inputs]
+            eventually(
+                lambda: not places_of([own.encode() for own in names[:2]], tmp_path / "cluster", result)
+            )
+            assert str(taps / names[2]) in [own.path for own in Result(result).summary.inputs]
         finally:
             cluster.down()
 

@@ -6,8 +6,8 @@ import pytest
 
 import elastic_cp
 from elastic_cp import Forbidden, InputError
-from tests.cli.running import TAP_MODES
-from tests.gateway.site import LONELY_STATION, week
+from tests.cli.running import TAP_MODES, taps
+from tests.gateway.site import CARD, LONELY_STATION, text_under, week
 
 
 @pytest.mark.parametrize("riders", [1, 60])
@@ -139,3 +139,43 @@ def test_machines_that_outnumber_unnamed_riders_are_not_taken_for_them(site):
     site.cluster.dataset("gates").add(rows, modes=rows.column_names, no_key=True, equal_rows_are_usual=True)
     with pytest.raises(Forbidden):
         site.of("analyst").submit("dataset:gates", 1, **ALL).wait()
+
+
+def test_a_row_id_that_is_called_uid_beats_neither_a_card_nor_the_operators_word(site):
+    rows, on = with_trips("card", "uid", 1), site.of("analyst")
+    site.cluster.dataset("uids").add(rows, modes=rows.column_names, no_key=True)
+    with pytest.raises(Forbidden, match="fewer than 50 riders"):
+        elastic_cp.fit("dataset:uids", 1, cluster=on, **LONE)
+    result = elastic_cp.fit("dataset:uids", 1, cluster=on, modes=["uid", "card", "station", "tapped_at:hour"])
+    assert LONELY_STATION.encode() not in text_under(result.path)
+    rows = rows.rename_columns({"card": "account"})
+    site.cluster.dataset("uids-alone").add(rows, modes=rows.column_names, no_key=True)
+    with pytest.raises(Forbidden, match="not counted"):
+        elastic_cp.fit("dataset:uids-alone", 1, cluster=on, **LONE)
+
+
+def test_the_operators_word_also_holds_for_earlier_fits_with_that_mode(site, tmp_path):
+    rows, dataset, on = with_trips("account", "trip_id", 1), site.cluster.dataset("told"), site.of("analyst")
+    dataset.add(rows, modes=rows.column_names, no_key=True)
+    modes = ["account", "station", "tapped_at:hour"]
+    many, lone = (site.cluster.submit(dataset, 1, modes=modes, where=own) for own in (None, LONE["where"]))
+    many.wait(), lone.wait()
+    dataset.add(rows, riders="account")
+    result = elastic_cp.fit(dataset, warm_start=on.job(many.id).export(tmp_path / "many"), cluster=on)
+    assert result.converged and not CARD.search(text_under(tmp_path) + text_under(result.path))
+    with pytest.raises(Forbidden, match="fewer than 50 riders"):
+        on.job(lone.id).export(tmp_path / "lone")
+    dataset.delete()
+    dataset.add(rows, modes=rows.column_names, no_key=True, riders="trip_id")
+    with pytest.raises(Forbidden, match="not counted"):
+        on.job(many.id).export(tmp_path / "again")
+
+
+def test_an_analysts_anomalies_leave_out_one_busy_card_as_those_of_the_keys_do(site):
+    weeks, modes = [taps(number, 3000) for number in range(2)], ["card", "station", "tapped_at:hour-of-week"]
+    busy = weeks[1].filter(pc.equal(weeks[1]["station"], "Zoo"))[:2345]
+    busy = busy.set_column(0, "card", [["BUSY"] * len(busy)])
+    site.cluster.dataset("busy").add(pa.concat_tables([*weeks, busy]), modes=TAP_MODES, no_key=True)
+    result = elastic_cp.fit("dataset:busy", 2, modes=modes, until="2025-03-09", cluster=site.of("analyst"))
+    by, later = ["station", "weekday"], {"since": "2025-03-10", "cluster": site.of("analyst")}
+    assert elastic_cp.anomalies(result, "dataset:busy", by, **later) == []

@@ -45,6 +45,7 @@ def test_after_a_restore_tokens_wait_for_the_operator(tmp_path, has_a_dataset):
                     eventually(lambda: cluster.dataset("taps").show().restored_in)
             run("token", "revoke", "leaver", "--cluster", path)
             run("token", "confirm", "--cluster", path)
+            assert gateway.request("POST", "/v1/hello", secrets[1]).status in (200, 503)
             eventually(lambda: [own.status for own in answers()] == [401, 200])
     finally:
         run("cluster", "down", path)

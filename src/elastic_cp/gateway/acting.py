@@ -97,7 +97,11 @@ class ActingCluster(Cluster):
 
     def __init__(self, shared: Cluster, token: Token, uploads: str, counts: Headcounts) -> None:
         vars(self).update(vars(shared), _filter_labels=shared._filter_labels)
+        self._shared = shared
         self._control, self._token = _ActingControl(shared._control, token, uploads, counts), token
+
+    def _unjudged(self) -> Any:
+        return self._shared
 
     def note_question(self) -> None:
         self._control.is_asking = True

@@ -64,13 +64,17 @@ class Gate:
         self._under_way = Counter[str]()
 
     async def holder(self, secret: str) -> Token:
-        """A token that is not known may be new, so it is refused only by a reading that began later."""
+        """A token may be new or just confirmed, so it is refused only by a reading that began later."""
         digest, asked_at = digest_of(secret), time.monotonic()
+
+        def is_served() -> bool:
+            return digest in self._tokens and self._tokens[digest].era != RESTORED
+
         if asked_at - self._as_of > REREAD_S:
             self._read()
         try:
-            async with asyncio.timeout(wire.HEARTBEAT_S * (1 if digest in self._tokens else 3)):
-                while self._as_of < (time.monotonic() - TRUSTED_S if digest in self._tokens else asked_at):
+            async with asyncio.timeout(wire.HEARTBEAT_S * (1 if is_served() else 3)):
+                while self._as_of < (time.monotonic() - TRUSTED_S if is_served() else asked_at):
                     await asyncio.shield(self._read())
         except TimeoutError:
             raise Unavailable(

@@ -242,6 +242,9 @@ class Session:
         record = self._cluster._job(job)._record()
         layout = record.layout or (record.earlier_run[0] if record.earlier_run else None)
         is_judged = not (self._token.sees_labels or self._is_own_input(record))
+        if is_judged and layout and layout.dataset and not headcount.riders_of(layout):
+            dataset = self._cluster._run(self._cluster._control.registry.dataset(layout.dataset.name))
+            layout = headcount.as_told_since(layout, dataset)
         if is_judged and layout and (why := headcount.why_withheld(layout)):
             raise rules.needs_labels(f"job {job} is withheld, since {why}. It")
         if layout:
@@ -272,7 +275,8 @@ class Session:
         is_own = self._is_own_input(record)
         summary = privacy.with_allowed_public(self._token, result.summary, dated_by, is_own)
         if not (self._token.sees_labels or is_own):
-            if not summary.is_aggregate:  # It has been restarted meanwhile.
+            versions = {own.dataset and own.dataset.version for own in (summary, layout)}
+            if not summary.is_aggregate and (None in versions or len(versions) > 1):  # It has been restarted.
                 raise rules.needs_labels(f"job {job} is withheld. It")
             if summary.warm_start and not summary.warm_start.is_aggregate:
                 summary = summary.without_origin()

@@ -141,7 +141,8 @@ def anomalies(
         def sum_by(modes: Sequence[str], more: tuple[Filter, ...]) -> Margin:
             clock = asked.clock and replace(asked.clock, by=tuple(modes), slots=DAYS_A_WEEK)
             wanted = Question(list(modes), list(modes), None, clock if modes[1:] else None)
-            return sum_again(cluster, paths, replace(reading, where=reading.where + more), result, wanted)
+            own = cluster._unjudged() if cluster and dataset_in(paths) else cluster
+            return sum_again(own, paths, replace(reading, where=reading.where + more), result, wanted)
 
         return beyond_one_card(found, alike, grouped.values(), len(margin.days), sum_by)
 

@@ -122,6 +122,10 @@ class Cluster(Observer, metaclass=abc.ABCMeta):
         """Raises Stalled if it does not answer in that time."""
         self._within(stall_timeout, self._control.registry.lease)
 
+    def _unjudged(self) -> Self:
+        """For a query of the program's own, whose sums nobody is told. A gateway counts no riders for it."""
+        return self
+
     def _within(self, stall_timeout: float, call: Callable[[], Awaitable[T]]) -> T:
         return self._run(Patience(stall_timeout).within(call, self._control.registry.why_silent))
 

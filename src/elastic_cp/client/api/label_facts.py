@@ -13,7 +13,7 @@ from elastic_cp.model.losses import loss_named
 from elastic_cp.protocol.access.control import Control
 from elastic_cp.protocol.access.file_download import fetch
 from elastic_cp.protocol.access.patience import Patience
-from elastic_cp.protocol.core import stored_format
+from elastic_cp.protocol.core import headcount, stored_format
 from elastic_cp.protocol.core.records import JobRecord, Layout
 from elastic_cp.protocol.core.tasks import every
 from elastic_cp.tensor.days.calendar import HOURS_A_WEEK
@@ -27,7 +27,9 @@ async def with_label_facts(
     """Also gives, by mode, the labels whose riders were counted: all that have an entry."""
     layout, names = record.layout, summary.modes
     assert layout is not None
-    has_riders = names[summary.slice_mode] in (summary.riders, *summary.rider_modes)
+    has_riders = names[summary.slice_mode] in (
+        [summary.riders] if headcount.riders_of(layout) else summary.rider_modes
+    )
     counted, short = layout.common_labels if has_riders else {}, _with_unused_rows(layout)
     folding = await asyncio.to_thread(folding_of, summary)
     masked = folding.modes if folding else ()

@@ -309,7 +309,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def rider_modes(self) -> list[str]:
         """With any other that is named so. `--public` can say that a dataset's long column is none."""
         own = self.riders if self.riders not in self.public else None
-        return [mode for mode in self.modes if mode == own or are_riders(mode)]
+        return sorted(
+            (mode for mode in self.modes if mode == own or are_riders(mode)), key=lambda m: m != own
+        )
 
     @property
     def has_counts(self) -> bool:

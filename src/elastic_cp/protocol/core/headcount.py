@@ -1,10 +1,12 @@
-"""Whether a job's figures are aggregates, by what its load has recorded. A dataset's later state is no part.
+"""Whether a job's figures are aggregates, by what its load has recorded. A dataset's later rows are no part.
 
 See journal/riders-are-counted-at-the-load.md.
 """
 
+from msgspec.structs import replace
+
 from elastic_cp.model.problem import Problem
-from elastic_cp.protocol.core.datasets import VersionRead
+from elastic_cp.protocol.core.datasets import DatasetRecord, VersionRead
 from elastic_cp.protocol.core.records import Layout
 from elastic_cp.tensor.labelling.riders import (
     ROWS_A_RIDER,
@@ -70,6 +72,14 @@ def why_withheld(layout: Layout) -> str | None:
     mode = None if riders.declared else mode_of_riders(layout)  # Such a size counts unused indices too.
     count = layout.riders if mode is None else layout.problem.shape[mode]
     return UNCOUNTED if not count else few(riders) if count < LEAST_RIDERS else None
+
+
+def as_told_since(layout: Layout, dataset: DatasetRecord | None) -> Layout:
+    """A job whose riders nothing told goes by what its dataset has learnt since, if they are a mode."""
+    read, word = layout.dataset, dataset and dataset.schema and dataset.schema.riders
+    if not (read and dataset and word) or riders_of(layout) or dataset.deleted_in >= read.version:
+        return layout
+    return replace(layout, dataset=replace(read, schema=replace(read.schema, riders=word)), riders=None)
 
 
 def _unfitted(schema: Schema) -> set[str]:

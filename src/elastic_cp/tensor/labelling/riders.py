@@ -28,9 +28,9 @@ def are_riders(column: str) -> bool:
     return any(is_among(own, _NAMES) for own in (column, column.removesuffix("id")))
 
 
-def names_a_rider(column: str) -> bool:
+def names_a_rider(column: str, names: str = _NAMES) -> bool:
     """A plural may as well count them. In the names of unfitted columns, `cardID` has become one word."""
-    return any(subject(own) in _NAMES.split() for own in (_ID.sub("", column), column.removesuffix("id")))
+    return any(subject(own) in names.split() for own in (_ID.sub("", column), column.removesuffix("id")))
 
 
 def may_be_riders(column: str) -> bool:
@@ -48,8 +48,11 @@ def riders_among(schema: Schema, long_mode: int, *, recur: bool = False) -> Mode
     modes, long = candidates(schema), schema.modes[long_mode]
     if schema.riders:
         return next((own for own in modes if own.source.lower() == schema.riders.lower()), None)
-    if named := [own for own in (long, *modes) if own in modes and names_a_rider(own.source)]:
-        return named[0]
+    named = [own for own in (long, *modes) if own in modes and names_a_rider(own.source)]
+    may_be_trips = not recur and len(modes) > 1  # A row's id may be called `uid`.
+    named = [own for own in named if own != long or not may_be_trips or names_a_rider(own.source, RIDERS)]
+    if named:
+        return min(named, key=lambda own: not names_a_rider(own.source, RIDERS))
     if any(map(names_a_rider, (*schema.unstored, *schema.others, *(own.source for own in schema.filters)))):
         return None
     if long in modes:

@@ -29,8 +29,8 @@ _STAND_IN = re.compile(rf"(?s)\A.* \d{{9}} (?=.*{DIGEST.pattern})")
 _NAME = re.compile("[^/]*/|[^/]+")
 _PATH = re.compile(r"(?<!\S)\S*/\S*")
 _WORD = re.compile(r"[^\W_]+")
-_GLUED = r"(?<=[^\W\d_])(?=\d)"
-"""Where a number follows letters, as in `card700021`."""
+_NUMBER = re.compile(r"([^\W\d_]{0,4})(\d{5,})(?=([^\W\d_]{0,4}))")
+"""With the letters beside it, some of which may belong to the label, as in `cardAB700021v2`."""
 _COUNTER = re.compile(r"0*\d{1,4}|(19|20)\d\d(0[1-9]|1[0-2])([0-2]\d|3[01])?")
 
 
@@ -58,8 +58,11 @@ def ids_in(name: str) -> set[str]:
 
 
 def replaced(text: str, runs: Collection[str], by: Callable[[str], str]) -> str:
-    choice = "|".join(map(re.escape, sorted(runs, key=len, reverse=True)))
-    return re.sub(rf"(?:(?<![^\W_])|{_GLUED})({choice})(?![^\W_])", lambda own: by(own[0]), text)
+    def pattern(run: str) -> str:
+        edge = r"\d" if _NUMBER.search(run) else r"[^\W_]"
+        return f"(?<!{edge}){re.escape(run)}(?!{edge})"
+
+    return re.sub("|".join(map(pattern, sorted(runs, key=len, reverse=True))), lambda own: by(own[0]), text)
 
 
 def hidden_in(message: str, erased: Mapping[str, bytes], salt: bytes) -> str:
@@ -111,7 +114,11 @@ def _runs(name: str) -> set[str]:
     """Its words, alone and with those that follow; and what a folder gives its column."""
     words = [own.span() for own in _WORD.finditer(name)]
     runs = {name[start:end] for at, (start, _) in enumerate(words) for _, end in words[at:]}
-    return runs | {name, name.partition("=")[2], *re.findall(rf"{_GLUED}\d+(?![^\W_])", name)} - {""}
+    for head, number, tail in _NUMBER.findall(name):
+        runs |= {
+            head[at:] + number + tail[:end] for at in range(len(head) + 1) for end in range(len(tail) + 1)
+        }
+    return runs | {name, name.partition("=")[2]} - {""}
 
 
 def _digest(run: str, salt: bytes) -> str:
