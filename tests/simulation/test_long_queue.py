@@ -137,5 +137,7 @@ def test_a_job_costs_the_leader_no_more_in_a_larger_burst(plant):
 
         return small_jobs(3).run(story)
 
+    few, many = cost_a_job(3), cost_a_job(18)  # Looks grow until some jobs are far enough back to sleep.
+    assert all(many[kind] < 1.25 * few[kind] for kind in ("requests", "commits")), (few, many)
     few, many = cost_a_job(48), cost_a_job(112)
     assert all(many[kind] < 1.25 * few[kind] for kind in few), (few, many)
