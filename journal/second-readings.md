@@ -70,3 +70,44 @@ The planted bug `NoRefit` once went uncaught. The killed node returned, and a th
 Another model read these replacements. It found the rule on searches, the takeover and the rare meeting as strict as before, and three changes weaker. Two were tightened as it proposed: the test at full size names who opened a block, and the rule on neighbours excuses only a planned epoch whose predecessor trained. One is left. Until every block has exchanged after a failure, the new rule on the center's total misses a doubled block of under half the mean size, even if only one was lost. It has since been tightened: the allowance needs two blocks that were lost together, and ends with their exchanges. The rule on searches has got a forgery for `is_lost`.
 
 The fixture that spreads the commands' jobs had lost its wait for the nodes, so a first test once found no machine. It waits again.
+
+## A fourth reading, after 94699a4e
+
+A model that wrote none of these changes read each against the test before it. Where an input had grown, it ran the old input on the present code.
+
+### Weaker, and now strict again
+
+| Test | What was lost | Now |
+|---|---|---|
+| `faults/checker/center.py` | [The new rule](closing-the-center.md#the-fault-checker) is stricter in all but one place. A step beside a guess was held only against the total that it reported for its own start, so a block that was doubled between two steps passed there. | Such a step must also be within half a block of the tensor's total, as it had to be before. `test_total_rule.py` has each branch, and none had a test. |
+| `simulation/test_search.py`, the owners of a wide tensor (7ec56dd3) | The old test bounded the fetches of the found rows. The new one counted only who is asked, and passed if every owner fetched them as well. | It counts the nodes that fetch that file. |
+| `simulation/test_frequent_kills.py`, a slow machine (e4895308) | The story went from 7 exchanges and a slowing after 2 s to 9 and 1 s. | The case that stays has both timings. The case that moves also has 7 exchanges, but not with 2 s: the job then ends without a move, with the machine named as slow. That test was one commit old, and no release moved there by this rule. |
+| `simulation/test_long_queue.py` | Bursts of 3 and 18 were no longer compared. | Requests and commits are held flat at those sizes too. The looks are not, since they grow until some jobs are far enough back to sleep. |
+| `cli/test_ordinary_figures.py`, `client/test_track.py` (small steps) | The counts had grown 10 to 90 times. | The old ones still pass, and run beside the new. |
+| `client/test_long_lists_of_changes.py` | 200 steady stations were added. With the old input the report says that most stations share a fall of 51%, which is right, and lists none. | That input has a test of its own. |
+| The deleted `test_doubtful_changes.py` | We found no successor to its test that an earlier week's noise is scaled with it. | `cli/test_scaled_noise.py` has its two cases on real fits. |
+
+### As strict as before
+
+| Change | Why |
+|---|---|
+| `tensor/stored_support.py` (2aebc603) | The stand-in has one node, which now also gets the shares of an erasure's search. No assertion changed. |
+| `simulation/test_checkers.py`, the mixed export | The planted bug passes a new argument on. It must still be caught by the same rule. |
+| `found_in` for `glob` and `rglob` (34a01978) | The patterns match the same names, hidden ones too. A folder that has gone has nothing to find. |
+| `faults/checker/neighbours.py` | The earlier epoch's machines count only until a planned epoch's first work, while its workers train on there. A stall for any other machine still breaks the rule, and has its forgery. |
+| `simulation/test_takeover.py` | The bound of 2 s is the same, and the story must still pass the limit of fruitless epochs. |
+| `simulation/test_side_by_side.py` | It states the new rule exactly. A small job must still run beside a large one. |
+| `simulation/test_slow_disks.py`, `test_open_limits.py`, `test_dataset_notes.py`, `cluster/test_unmounted_ledger.py` | An expected failure passes on any failed assertion. These say what happens at the limit. They do not remove the limits: an add stalls while every copy of the notes is lost, and a host without disk and record founds an empty ledger. |
+| The deleted `test_verify_progress.py` | Its workers are gone. `test_verify_a_dataset.py` demands rising progress from 0 to 1. |
+| The deleted `test_replaced_values.py` | No label reaches the ledger now, so nothing empties its log. `test_riders_in_etcd.py` searches every byte, and `test_machine_starts.py` deletes on a full disk. |
+| The other eight deleted files | By their commits and the names of their tests, they went with stability, the single predictive figure, verification in parts, the readers' editions and the old order of files. We did not look for a successor to each test. |
+
+### Weaker since the product is
+
+| Test | What the product no longer does |
+|---|---|
+| `simulation/test_upgrading.py` | An unfinished fit of the first release begins again, and may end above its earlier loss. The changelog says to let it finish first. |
+| `simulation/test_undone_erasures.py` | It does not say that a receipt is lost. But no fit reads a dataset after any restore until `reopen`, which the tests demand. |
+| `cli/test_emptied_dates.py` | One week with a dark day and no mode of weekdays is refused, with the mode to add. That is [a decision](fitting-only-what-is-right.md). |
+| `tensor/test_period.py` | A named date with 3% of the usual rows is refused until it is closed. The same file tests that. |
+| `client/test_track.py`, a cold fit among warm ones | With the old counts, a component whose 100 taps move wholly to other stations is not called drifted. With 1,000 it is. We did not find why. |
