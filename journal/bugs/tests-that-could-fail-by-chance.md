@@ -1,6 +1,6 @@
 # Tests that could fail by chance
 
-Status: nine causes are removed. Three risks remain.
+Status: fifteen causes are removed. One known risk remains.
 
 **Why we looked.** Three of five runs of CI had failed for one test in 12,000. This search left out `tests/faults`, which has [its own](a-fault-test-waited-for-an-epoch-that-never-came.md).
 
@@ -31,12 +31,26 @@ The plugins are in `experiments/fault_scripts/`.
 | So did a gateway that returns. | Reading | It has a reserved address. |
 | The loop guard's test gave its process 0.45 s to be scheduled. | Reading | The same story at a tenth of the speed. |
 
+## Removed later
+
+| Cause | How we knew | Remedy |
+|---|---|---|
+| `test_reassigned_fits.py` plants one pause for an assignment, and ends a node in it. A late node's stall counts as a failure for 7 s, in which `stays_whole` makes no assignment. So no node ended. | With a stop of 3 s every 3 to 6 s, about 4 in 10 failed. A trace of the exchanges showed an epoch without ranges after the pause. | The planted node keeps blocks whole only after repeated failures, and pauses until an assignment is made. 16 of 16 passed under the same stops. |
+| `test_ledgers.py` took a write that was left in doubt for a failure. A member that takes 0.4 s is enough for that. | With a second member asked after 4 ms, both random tests failed. | They repeat the write, and tell by its keys whether an earlier attempt landed. The model must still agree. Both pass at 4 ms. |
+| The dashboard's test read the metrics once, though a late leader rightly shows as a stall. | Its times in the one failure of about 65. We did not repeat that. | It waits for a page that has both lines. |
+| A test of restored tokens allowed for the gateway's new connection only in its first calls, and only for a cut before the headers. | Reading | All its calls wait for a whole answer. |
+| `test_folders_are_private` asked for the mode of files that a running node may remove. | Reading | It passes over one that has gone. |
+| The gateway's tests could read half a line of the audit record. | Reading | They read whole lines. |
+
+Our first guess about the reassigned fits was that the stop used up the only epoch in which the test pauses. That can happen too, and is mended, but the traces showed the other cause. In the product it costs a needless pause after a short stall, and no answer.
+
+We also looked for tests that depend on today's date, and for figures that vary by run among those that `test_lone_rider.py` searches. We found neither. The gateway's newest 54 tests passed from last to first on three overloaded cores.
+
 ## Left
 
-- `test_reassigned_fits.py` failed in 2 of 16 runs with a node stopped for 3 s. The job then converged without the loss of a node that the test plants. We did not find why, and never saw it without the stop.
-- `test_under_a_log_link[poisson-log-large and sparse]` used 54% to 80% of its tolerance in 11 runs. No other fit varies as much against its bound.
-- The tests of `test_ledgers.py` write without the registry's repeats, so a write that is left in doubt fails them. Under load one refused write was.
-- `test_the_dashboard_answers_only_holders_of_its_token` did not find its job running in one of about 65 runs. Its times suggest that the listing waited 3.5 s for the leader, and showed a stall. The test now prints the metrics.
+`test_under_a_log_link[poisson-log-large and sparse]` holds `transform` within 2% of the fit's own rows. That fit ends at its limit of 3,000 passes, before it rests, and does not repeat from run to run. On the test's three nodes, 14 runs used 54% to 80% of the tolerance. On one node the fit ends elsewhere, and three runs used 87%, 108% and 111%. In the first of those, the sample of cells accounted for 1.5% and the unfinished rows for 0.9%.
+
+So the 2% is no property of the product on this input, and a search that ends elsewhere would fail the test. We left it as it is. A wider bound would loosen it, and the estimator has no option that makes a fit repeat. `tests/model/test_lone_slices.py` has the same input in virtual time.
 
 ## Folders that vanish while they are searched
 

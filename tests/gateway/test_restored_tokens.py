@@ -1,6 +1,7 @@
 """A restore brings revoked tokens back, so none is served until the operator has confirmed the list."""
 
 import contextlib
+import http.client
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -63,14 +64,23 @@ def test_no_token_of_a_restored_cluster_is_served_before_a_node_has_started(tmp_
         assert gateway.request("POST", "/v1/hello", secret).status == 401
 
 
+def asked(gateway, call, secret):
+    """Until it has a whole answer, since a gateway ends its calls to connect again."""
+
+    def answer():
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return gateway.request("POST", f"/v1/{call}", secret)
+
+    return eventually(answer)
+
+
 def watch(gateway, secret, restore):
     """The statuses of a token's calls, from before a restore until it is told to wait for the operator."""
     seen = []
 
     def waits():
-        with contextlib.suppress(OSError):  # A gateway ends its calls to connect again.
-            seen.append((answer := gateway.request("POST", "/v1/hello", secret)).status)
-            return b"token confirm" in answer.body
+        seen.append((answer := asked(gateway, "hello", secret)).status)
+        return b"token confirm" in answer.body
 
     eventually(lambda: not waits() and seen[-1] == 401)
     seen.clear()
@@ -92,7 +102,7 @@ def test_a_gateway_that_stays_up_serves_no_revoked_token_and_then_finds_the_rest
             assert 200 not in watch(gateway, leaver, lambda: follow(3, CLUSTER=path, COPY=copy))
             eventually(lambda: not any((own / "restored").exists() for own in (path / "nodes").iterdir()))
             run("token", "confirm", "--cluster", path)
-            eventually(lambda: b'"alive": true' in gateway.request("POST", "/v1/cluster.nodes", stayer).body)
+            eventually(lambda: b'"alive": true' in asked(gateway, "cluster.nodes", stayer).body)
     finally:
         run("cluster", "down", path)
 
