@@ -13,7 +13,7 @@ The first fix covered one path of three, and only the non-negative losses. Now:
 - On one machine, a round of buckets does the same at twice the rows that it expected.
 - It is the values that decide, and not the loss. Whole numbers, and values of one sign, cancel or not in any order.
 
-**What is left.** Whether 2.9 three times and −2.9 three times make an entry depends on the order of adding, and the number of nonzeros must be exactly the fit's. So a range that has seen both a fraction and a negative value keeps its further rows. If the first of those comes only after 33 million rows, a cell that cancels could be counted otherwise than by the fit. That would fail a right result, and cannot pass a wrong one.
+**What is left.** Whether 2.9 three times and −2.9 three times make an entry depends on the order of adding, and the number of nonzeros must be exactly the fit's. So a range that has seen both a fraction and a negative value keeps its further rows. If it has summed some already, it is read again. At first we let that pass as rare, but a model-run reading of the fix pointed out that it could fail a right result.
 Summing each sign apart was considered. It needs an allowance in the count of nonzeros, which is exact today.
 
-**Tests.** `test_a_range_holds_a_giant_cards_cells_and_not_its_rows`, with an expected failure for what is left, and `test_a_giant_cards_rows_stay_within_the_memory`. They lower the limit. No card of that size was run.
+**Tests.** `test_a_range_holds_a_giant_cards_cells_and_not_its_rows`, with an expected failure for what is left, and `test_a_giant_cards_rows_stay_within_the_memory`. `test_refunds_that_come_after_rows_were_summed_cancel_as_in_the_fit` has the second reading. They lower the limit. No card of that size was run.

@@ -69,6 +69,23 @@ def test_a_giant_cards_rows_stay_within_the_memory(tmp_path, monkeypatch):
     assert max(held) <= 2 * 40_000
 
 
+def test_refunds_that_come_after_rows_were_summed_cancel_as_in_the_fit(tmp_path, monkeypatch):
+    """In the order of their bits these add up to 0, and in the order of the rows they do not."""
+    values, dense = [0.3, 0.2, 0.1, 1.0, -(0.1 + 0.2 + 0.3)], np.zeros((2, 1, 1))
+    dense[1] = 1
+    labels = {"card": [0, 1], "stop": [0], "hour": [0]}
+    (tmp_path / "in").mkdir()
+    for name, cards, own in (("a", [0, 0, 0, 1], values[:4]), ("b", [0], values[4:])):
+        zeros = [0] * len(own)
+        table = pa.table({"card": cards, "stop": zeros, "hour": zeros, "count": own})
+        pq.write_table(table, tmp_path / f"in/{name}.parquet")
+    result = write_result(tmp_path / "out", labels, random_matrices(labels, 1), [1], dense, "gaussian")
+    begin = entries.Gathered.__init__
+    monkeypatch.setattr(entries.Gathered, "__init__", lambda *own: begin(*own[:3], own[3] / 100))
+    monkeypatch.setattr("elastic_cp.resources.cores", lambda: 1)
+    assert verify(result, tmp_path / "in").disagreements == []
+
+
 @pytest.mark.parametrize("field", ["loss", "null_loss", "fit", "nnz"])
 def test_a_wrong_figure_is_caught(tmp_path, field):
     path = case(tmp_path).path / "result.json"

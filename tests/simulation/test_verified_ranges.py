@@ -192,7 +192,7 @@ def test_a_range_holds_a_giant_cards_cells_and_not_its_rows(monkeypatch, loss, v
         summer, held = ranges.RangeSummer(model, long, len(cards)), []
         for part, own in zip(np.split(rows, 100, axis=1), np.split(values, 100), strict=True):
             summer.add(Batch(list(map(as_arrow, part)), own), "the input")
-            held.append(summer._gathered.rows)
+            held.append(summer.gathered.rows)
         return summer.sums(), max(held)
 
     (plain, all_rows), (folded, held) = summed(len(cards)), summed(500)

@@ -80,10 +80,13 @@ class Input:
         needed_bytes = self._rows * entries.buckets.row_bytes(sample)
         step = math.ceil(count / max(1, math.ceil(needed_bytes / self._budget)))
         for wanted in (range(start, min(start + step, count)) for start in range(0, count, step)):
-            read = Gathered(entries.buckets, wanted, 2 * self._rows * step // count)
-            gather = functools.partial(self._gather, entries, wanted, read)
-            for done, _ in enumerate(self._pool.map(gather, pieces), 1):
-                tell("reading the input", done / len(pieces))
+            for most_rows in (2 * self._rows * step / count, math.inf):
+                read = Gathered(entries.buckets, wanted, most_rows)
+                gather = functools.partial(self._gather, entries, wanted, read)
+                for done, _ in enumerate(self._pool.map(gather, pieces), 1):
+                    tell("reading the input", done / len(pieces))
+                if not read.has_summed_too_soon:
+                    break
             for bucket in self._pool.map(read.adder(sums, is_binary=self._loss.binary), wanted):
                 tell("recomputing", (bucket + 1) / count)
 

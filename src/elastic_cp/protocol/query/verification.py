@@ -267,15 +267,18 @@ async def check_range(node: QueryNode, orders: dict[str, Order], named: CheckRan
         for part in parts:
             summer.add(Batch([labels.to_arrow() for labels in part.labels], part.values), place)
 
-    try:
+    async def gather() -> None:
+        audits.clear()
         if request.wanted:
-            await exchange.fetch(node, request.wanted, request.range, add)
-        else:
-            scanner, hashes = (
-                node.scanner(request.reading.question()),
-                range(request.hashes[0], request.hashes[1] + 1),
-            )
-            await scanner.read(request.tiles, add_stored, hashes)
+            return await exchange.fetch(node, request.wanted, request.range, add)
+        hashes = range(request.hashes[0], request.hashes[1] + 1)
+        await node.scanner(request.reading.question()).read(request.tiles, add_stored, hashes)
+
+    try:
+        await gather()
+        if summer.gathered.has_summed_too_soon:
+            summer.begin_again()
+            await gather()
     except UnknownLabel as error:
         return Checked(unknown_label=str(error))
     if null := request.null:

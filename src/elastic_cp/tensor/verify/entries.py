@@ -61,14 +61,19 @@ class Entries:
 class Gathered:
     """The rows of some buckets. Past `most_rows`, most are a giant card's, and give way to their few cells.
 
-    Whether fractions of both signs cancel depends on the order of adding them, so those are all kept.
+    Whether fractions of both signs cancel depends on the order of adding them, so those are all kept. If they
+    come only after rows have given way, the reader must begin again without a limit.
     """
 
-    def __init__(self, buckets: CellBuckets, wanted: range, most_rows: int) -> None:
+    def __init__(self, buckets: CellBuckets, wanted: range, most_rows: float) -> None:
         self._buckets, self._wanted, self._most_rows = buckets, wanted, most_rows
         self._packed: list[Packed] = []
         self._adding, self.rows = threading.Lock(), 0
-        self._has_negatives = self._has_fractions = False
+        self._has_negatives = self._has_fractions = self._has_summed = False
+
+    @property
+    def has_summed_too_soon(self) -> bool:
+        return self._has_summed and self._has_negatives and self._has_fractions
 
     def add(self, packed: Packed) -> None:
         """From any thread."""
@@ -83,7 +88,7 @@ class Gathered:
                 cells = (own for at in self._wanted for own in buckets.cells(batches, at))
                 self._packed = [buckets.pack(*own, self._wanted) for own in cells]
                 self.rows = sum(len(own.keys) for own in self._packed)
-                self._most_rows = max(self._most_rows, 2 * self.rows)
+                self._most_rows, self._has_summed = max(self._most_rows, 2 * self.rows), True
 
     def adder(self, sums: CellSums, *, is_binary: bool) -> Callable[[int], int]:
         """A function that adds one bucket's cells to `sums`, and returns its number."""

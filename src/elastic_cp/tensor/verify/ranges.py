@@ -108,13 +108,16 @@ class RangeSummer:
         self._factors = [*model.others[: model.long_mode], long, *model.others[model.long_mode :]]
         self._entries = Entries(model.modes, [own.labels.to_arrow() for own in self._factors], rows, None)
         self._buckets = range(self._entries.buckets.count)
-        self._gathered = Gathered(self._entries.buckets, self._buckets, MOST_UNSUMMED_ROWS)
+        self.gathered = Gathered(self._entries.buckets, self._buckets, MOST_UNSUMMED_ROWS)
+
+    def begin_again(self) -> None:
+        self.gathered = Gathered(self._entries.buckets, self._buckets, np.inf)
         self._mask = model.mask
         if model.mask and long.places is not None:
             self._mask = model.mask.taken(model.long_mode, long.places)
 
     def add(self, batch: Batch, place: str) -> None:
-        self._gathered.add(self._entries.packed(batch, self._buckets, place))
+        self.gathered.add(self._entries.packed(batch, self._buckets, place))
 
     def sums(self) -> RangeSums:
         model, long, at = self._model, self._long, self._model.long_mode
@@ -138,7 +141,7 @@ class RangeSummer:
         return sums.total()
 
     def _add_to(self, sums: EntrySums | NullSums) -> None:
-        add = self._gathered.adder(sums, is_binary=self._loss.binary)
+        add = self.gathered.adder(sums, is_binary=self._loss.binary)
         for bucket in self._buckets:
             add(bucket)
 
