@@ -33,7 +33,7 @@ Fits in one process, on two blocks, judged by the independent audit, which allow
 | Uniform noise, rank 40 | 3 | 26%; one failed | 12% | 200 more |
 | Bike trips, `gaussian` at rank 40 and `huber` at 20 | 5 | 5.9% | 5.9% | 200 more |
 
-All 56 were stopped before, and all now converge. Two in three pass their first audit, and the longest took 2,750 exchanges. So K47, that such fits take unevenly many exchanges, becomes worse. Through the command, bike trips at rank 32 took 6 and 7 s where 94699a4e took 5 and 4, and two seeds of `three-large` at 6 million took 26 and 29 s for 9 and 18. A ridge of 0.01 avoids all of it.
+All 56 were stopped before, and all now converge. Another 49 fits of such noise, with new seeds and four of them under `huber`, all converged and left 20% at most. Two in three pass their first audit, and the longest took 2,750 exchanges. So K47, that such fits take unevenly many exchanges, becomes worse. Through the command, bike trips at rank 32 took 6 and 7 s where 94699a4e took 5 and 4, and two seeds of `three-large` at 6 million took 26 and 29 s for 9 and 18. A ridge of 0.01 avoids all of it.
 An audit holds one more copy of the block's rows, which the estimate of memory does not count. The generator's three kinds of week had ratios under 3 at ranks 8 and 24, so they are not audited.
 
 ## Wrong guesses
@@ -44,5 +44,9 @@ An audit holds one more copy of the block's rows, which the estimate of memory d
   Saving the rest as a version, and adding up the gains over epochs, would let such fits converge too. It was not built: refitted private rows would pass for gains, and the return would need an epoch of its own.
 - **That `huber` needed nothing more.** Where it draws its zeros, the audit ran into the 300 passes that [a confirmation](confirming-a-rest.md) may wait, and two fits of six were stopped. Its passes no longer count there.
   One of the six then ended on an earlier version whose sampled loss was lower, and said "converged" of those unaudited rows. A doubt of the version that a job has gone back to now makes it `stopped`.
+
+## What is left
+
+Lost private rows are rebuilt by one damped step, which falls short where components cancel. With half of them lost, a fit of 0.236 fell to 0.228, and was back after three exchanges. A model-run test saw 0.17 fall to 0.03, also at 94699a4e. With the leader killed every 120 exchanges, one of its two runs had no end after 12 kills. That was not followed up.
 
 **Tests.** `tests/model/test_audit.py`, and `test_an_audit_that_loses_its_rest_begins_again` in the simulator.
