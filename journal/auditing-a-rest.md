@@ -47,6 +47,6 @@ An audit holds one more copy of the block's rows, which the estimate of memory d
 
 ## What is left
 
-Lost private rows are rebuilt by one damped step, which falls short where components cancel. With half of them lost, a fit of 0.236 fell to 0.228, and was back after three exchanges. A model-run test saw 0.17 fall to 0.03, also at 94699a4e. With the leader killed every 120 exchanges, one of its two runs had no end after 12 kills. That was not followed up.
+Lost private rows are rebuilt by one damped step, which falls short where components cancel. With half of them lost, a fit of 0.236 fell to 0.228, and was back after three exchanges. A model-run test saw 0.17 fall to 0.03, also at 94699a4e. With the leader killed every 120 exchanges, two runs of four had no end after 12 kills. In the one that we looked at, versions were saved throughout, so the fit seems never to have reached a rest. That was not followed up.
 
 **Tests.** `tests/model/test_audit.py`, and `test_an_audit_that_loses_its_rest_begins_again` in the simulator.

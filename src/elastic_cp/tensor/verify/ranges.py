@@ -109,12 +109,12 @@ class RangeSummer:
         self._entries = Entries(model.modes, [own.labels.to_arrow() for own in self._factors], rows, None)
         self._buckets = range(self._entries.buckets.count)
         self.gathered = Gathered(self._entries.buckets, self._buckets, MOST_UNSUMMED_ROWS)
-
-    def begin_again(self) -> None:
-        self.gathered = Gathered(self._entries.buckets, self._buckets, np.inf)
         self._mask = model.mask
         if model.mask and long.places is not None:
             self._mask = model.mask.taken(model.long_mode, long.places)
+
+    def begin_again(self) -> None:
+        self.gathered = Gathered(self._entries.buckets, self._buckets, np.inf)
 
     def add(self, batch: Batch, place: str) -> None:
         self.gathered.add(self._entries.packed(batch, self._buckets, place))
