@@ -22,8 +22,21 @@ No rule can be certain here, since a tap that comes again and a second tap have 
 
 **Measured.** `tests/cli/test_random_feeds.py` deals five ordinary kinds of night and six overlaps, for dates, hours and minutes, with and without values. The old rule failed five of its six seeds. The new one passed 36, and all 28 cases of an earlier tester's list. No time was measured.
 
+## What a new tester found
+
+A model-run test of `1493739c` had four finds. The rule before had been right on three of them, so my seeded feeds had been too tame: all were busy, had at most three files, and no zeros.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One of five depots sent a day again: 120,000 taps for 100,000. | The exception for five files also left out stored ones. | It holds only within an add. Each new file meets each stored one, up to 256 pairs for a row. |
+| Half of a day with cards and dates, and then all of it: 30,000 for 20,000. | The sides were not alike in size. | The old rule is back beside the new one: 80% of the smaller side's rows, exactly as often. So one statistic did not suffice. |
+| A day with cards came again with a tenth corrected, and counted twice. | A corrected row differs both ways by one, as dealt rows do. | Where most rows come once, dealt files must differ in a fifth. |
+| Two tables of counts with zeros at night were refused every night. | The zeros agreed, and quarters in which no row agrees are not in the sum. | Rows of value 0 are left out. |
+
+Each has a test at the end of `tests/cli/test_known_files.py`. Tables whose nights agree in another value can still be refused.
+
 **What cannot be told.**
 - Tables without dates. Two days of the same commuters are equal, which is why their owner says the option. Only a file with the same bytes is refused.
 - An overlap without a whole quarter of an hour, or with under about eight distinct rows a day. It takes more with late taps.
-- A copy in a file that has over 40% of other rows in the same quarters.
+- A copy in a file that has over 40% of other taps at the same stations and quarters; or one of five or more busy part files that comes twice within one add.
 - Rows that were dealt to a dozen files which come in separate adds, or that several writers dealt in turns, can be refused. `--allow-overlap` passes them.

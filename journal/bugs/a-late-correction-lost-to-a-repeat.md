@@ -10,8 +10,10 @@
 
 **Rejected.** Letting an equal row stay with its first file needs no reading. But it does nothing for rows that are stored already, or that came before the word was said. And an edit of the repeating file would no longer be noticed after an erasure.
 
-**What stays.** If the first file is not named in that add, or has lost rows to over 32 files, the last row by name counts, as in a fit of the files. So it does if the first file itself comes after both others. Asking would stop every late file of a feed that archives.
+If that file is not named, and new rows lose to one that took rows from it, the add asks for it or for `--allow-overlap`. I first left that out, to spare feeds that archive. But a feed that uploads names only its new files, and would never have had the fix.
 
-**Cost.** A late file has some earlier ones read again. That was not timed.
+**What stays.** If the first file has lost rows to over 32 files, or itself comes after both others, the last row by name counts, as in a fit of the files.
+
+**Cost.** A late file has some earlier ones read again. That was not timed. If they are gone, a late file whose rows were corrected meanwhile can be asked about.
 
 **Test.** `test_a_late_correction_beats_a_later_repeat_where_nothing_reverts` in `tests/cli/test_dataset_order.py`. The plain account in `tests/tensor/test_contests.py` has the new rule too.

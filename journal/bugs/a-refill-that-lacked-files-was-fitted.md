@@ -10,7 +10,9 @@
 
 **Rejected.** Refusing the refill itself would forbid one in several adds. Marking the weeks as unloaded would store their kept days again, if the drop ended within a week.
 
-**What stays.** A file whose rows were dropped as they came is noted in no week, so nothing waits for it. Where a drop ended within a week, that week also waits for the files of its kept days.
+**My first fix went by the weeks in which a file had stored rows.** A new tester showed both ends of that. Files whose rows were dropped as they came were not waited for (2,100 of 2,800 taps), and after a drop within a week, the files of its kept days were. Each file now also notes the weeks in which it lost rows in those two ways. `just_the_files` in the same test file shows it.
+
+**What stays.** An earlier release noted neither, so only its drops of whole weeks make a week wait. A refill from within a week also waits for the files of its earlier days.
 
 **Cost.** The record and a job's counts each have a new field, with a default.
 

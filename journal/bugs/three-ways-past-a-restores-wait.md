@@ -10,7 +10,9 @@
 
 **Rejected.** The lost dataset's erasures cannot be repeated by the cluster, since its salt was only in the ledger. Keeping the salt beside the receipts would let anyone with a disk try out labels.
 
-**What stays.** The leader learns of such a dataset from the nodes' first sweep, so an add in the cluster's first seconds may pass. A new disk has no receipts. A dataset that was deleted at the backup, and begun again since, has no wait.
+**What stays.** The leader learns of such a dataset from the nodes' first sweep, so an add in the cluster's first seconds may pass. A new disk has no receipts.
+
+A new tester then showed the case that I had left: a name that was deleted at the backup, or whose first add had been refused, keeps its folder, which the ledger knows. Its first add is now refused, until it says `--yes`, if the folder has receipts of a later version and another salt.
 
 **Cost.** After a change of leader, a dataset's running fits wait for the same glance at the disks as new ones. That was not timed.
 

@@ -1,6 +1,7 @@
 """A stored file is known by its plain bytes and has a fixed place, whatever its folders are called."""
 
 import gzip
+import itertools
 import shutil
 from contextlib import nullcontext
 from datetime import timedelta
@@ -454,3 +455,35 @@ def test_a_second_correction_that_leaves_rows_out_is_not_passed_over(cluster, da
         dataset.add(tmp_path)
     dataset.add(path.rename(tmp_path / "c.csv"))
     assert inspect(dataset, cluster=cluster).rows == 150
+
+
+def test_one_of_many_feeds_does_not_come_again(dataset, tmp_path):
+    feeds = [timed(taps(0, 2000, own), "%Y-%m-%d %H:00") for own in range(6)]
+    dataset.add([write(tmp_path / f"{at}.csv", own) for at, own in enumerate(feeds)], **USUAL)
+    with pytest.raises(InputError, match=rf"repeats 2,000 rows of {day(0)} .*2\.csv"):
+        dataset.add(write(tmp_path / "again.csv", feeds[2][::-1]))
+
+
+def test_a_day_does_not_come_again_after_a_part_of_it(dataset, tmp_path):
+    rows = [row | {"card": at // 2} for at, row in enumerate(timed(taps(0, 2000), "%Y-%m-%d"))]
+    dataset.add(write(tmp_path / "a.csv", rows[::2]), **USUAL | {"modes": STORED})
+    with pytest.raises(InputError, match="would count twice"):
+        dataset.add(write(tmp_path / "b.csv", rows))
+
+
+def test_zeros_make_no_copy_of_a_table_of_counts(dataset, tmp_path):
+    for name, count in (("cards", 900), ("paper", 40)):
+        cells = itertools.product(range(30), range(24))
+        rows = [
+            {"station": f"S{at}", "time": f"{day(0)} {hour:02}:00", "count": (count + at) * (hour >= 5)}
+            for at, hour in cells
+        ]
+        dataset.add(write(tmp_path / f"{name}.csv", rows), **USUAL | {"modes": ["station", "time"]})
+    assert dataset.show().version == 2
+
+
+def test_a_day_does_not_come_again_with_a_tenth_corrected(dataset, tmp_path):
+    rows = timed(taps(0, 2000), "%Y-%m-%d %H:%M")
+    dataset.add(write(tmp_path / "a.csv", rows), **USUAL | {"modes": STORED})
+    with pytest.raises(InputError, match="would count twice"):
+        dataset.add(write(tmp_path / "b.csv", voided(rows[:200]) + rows[200:]))

@@ -190,9 +190,10 @@ def test_a_week_of_which_only_sunday_is_kept_can_be_declared_whole(cluster, data
     dataset.unload(day(6))
     first.unlink()
     dataset.add(write(tmp_path / "export.csv", taps(6)[1:]))
-    with pytest.raises(InputError, match=f"--refill {day(6)}"):
-        inspect(dataset, cluster=cluster)
     dataset.add(tmp_path, refill=day(6))
+    with pytest.raises(InputError, match=f"--refill {day(6)} --yes"):
+        inspect(dataset, cluster=cluster)
+    dataset.add(tmp_path, refill=day(6), yes=True)
     assert inspect(dataset, cluster=cluster).rows == 399
 
 
@@ -216,3 +217,21 @@ def test_a_period_with_dropped_days_is_told_how_to_take_the_drop_back(cluster, d
     dataset.add(write(tmp_path / "a.csv", taps(0) + taps(1)), modes=STORED, no_key=True, drop_before=day(1))
     with pytest.raises(InputError, match=f"dropped before {day(1)}.*--refill {day(0)}"):
         fit(dataset, 1, cluster=cluster, since=day(0), until=day(1))
+
+
+@pytest.mark.parametrize("way", ["as they came", "nightly", "at once"])
+@pytest.mark.parametrize("first", [3, 7])
+def test_a_refill_waits_for_just_the_files_that_have_lost_rows(dataset, tmp_path, way, first):
+    paths = [write(tmp_path / f"{number}.csv", taps(number)) for number in (0, 2, first)]
+    for own in paths if way == "nightly" else [paths]:
+        dataset.add(
+            own,
+            modes=STORED,
+            no_key=True,
+            drop_before=day(first) if way == "as they came" else None,
+            yes=True,
+        )
+    dataset.drop(day(first), yes=True)
+    dataset.add(paths[0], refill=day(0))
+    assert dataset.show().unloaded_weeks == (day(0),)
+    assert (dataset.add(paths[1]).rows, dataset.show().unloaded_weeks) == (600, ())

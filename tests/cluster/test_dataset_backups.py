@@ -155,16 +155,26 @@ def test_what_a_disk_knows_of_erasures_outlasts_any_row_of_restores(tmp_path, be
     assert not (data / "erasures").exists()
 
 
-def test_a_dataset_that_began_after_the_backup_is_not_begun_again_unasked(tmp_path):
+@pytest.mark.parametrize("was_deleted", [False, True])
+def test_a_dataset_that_began_after_the_backup_is_not_begun_again_unasked(tmp_path, was_deleted):
     feed, path, copy = write_feed(tmp_path / "feed", 1), tmp_path / "cluster", tmp_path / "copy"
     try:
         local.up(path, 2)
+        if was_deleted:
+            with Cluster(path) as cluster:
+                cluster.dataset("taps").add(list(feed.files), **feed.options)
+                cluster.dataset("taps").delete()
         follow(2, CLUSTER=path, COPY=copy)
         with Cluster(path) as cluster:
             cluster.dataset("taps").add(list(feed.files), **feed.options)
             cluster.dataset("taps").erase({"rider": RIDERS})
         follow(3, CLUSTER=path, COPY=copy)
         with Cluster(path) as cluster:
+            if was_deleted:
+                with pytest.raises(InputError, match="has lost its erasures"):
+                    cluster.dataset("taps").add(list(feed.files), **feed.options)
+                assert cluster.dataset("taps").add(list(feed.files), yes=True, **feed.options).rows
+                return
             eventually(lambda: "nodes hold files of dataset" in " ".join(cluster.overview()[1]))
             with pytest.raises(InputError, match="riders were erased") as refusal:
                 cluster.dataset("taps").add(list(feed.files), **feed.options)

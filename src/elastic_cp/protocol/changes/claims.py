@@ -100,7 +100,7 @@ async def claim(view: View, name: str) -> DatasetRecord:
     if earlier and earlier.exists:
         await later_versions.require_none(view, earlier)
     else:
-        await later_versions.require_no_lost_erasures(view, name)
+        await later_versions.require_no_lost_erasures(view, name, earlier)
     may_follow = {view.epoch.job, earlier and earlier.claimed_by and earlier.claimed_by.job}
     salt = secrets.token_bytes(SALT_BYTES)  # A new dataset's, so that all epochs write with the same.
 

@@ -4,6 +4,7 @@ Only a version that comes from the ledger's is ever taken up: see `storage/saved
 """
 
 from elastic_cp.errors import InputError
+from elastic_cp.protocol.changes.removal import receipts
 from elastic_cp.protocol.core.backup_folders import ID_PREFIX, RECEIPTS
 from elastic_cp.protocol.core.datasets import DatasetRecord
 from elastic_cp.protocol.epochs.view import Hindrance, View, some
@@ -30,8 +31,17 @@ async def require_none(view: View, dataset: DatasetRecord) -> None:
             raise Hindrance(f"{state}, and {which} one is being taken up from the disks")
 
 
-async def require_no_lost_erasures(view: View, name: str) -> None:
-    """Before a dataset begins. One that began after the backup has left neither its name nor its salt."""
+async def require_no_lost_erasures(view: View, name: str, earlier: DatasetRecord | None) -> None:
+    """Before a dataset begins. One that began after the backup has lost its salt, and perhaps its name."""
+    if earlier and not (view.spec.change and view.spec.change.yes):
+        listings = await saved_records.list_disks(view.down, view.cluster.members, earlier.id)
+        salt = earlier.erased_in and receipts.Stem.of(earlier).salt
+        stems = receipts.by_stem(receipts.names_in(earlier, listings))
+        if any(own.version > earlier.version and own.salt != salt for own in stems):
+            raise InputError(
+                f"dataset {name} is not begun, since the ledger has lost its erasures, as in a restore. "
+                "Begin it with `dataset add --yes`, and repeat them before its first fit"
+            )
     for stray in (own for own in view.cluster.strays() if own.startswith(ID_PREFIX)):
         listings = await saved_records.list_disks(view.down, view.cluster.members, stray)
         if any(own.get(f"{stray}/{RECEIPTS}") for own in listings.values()):

@@ -222,7 +222,9 @@ def _notes(intent: Intent, written: _Written, outcome: Outcome) -> Notes:
     files = file_order.with_outcome(files, stored, outcome)
     if intent.inputs:
         notes = replace(file_order.noted(notes, outcome, counts.rows_by_day), has_all_facts=True)
-    return replace(notes, added=files_read_again.with_weeks(files, counts.weeks_of_files))
+    added = files_read_again.with_weeks(files, counts.weeks_of_files)
+    added = files_read_again.with_cuts(added, counts.cut_weeks, intent.kept, written.plan.first_day)
+    return replace(notes, added=added)
 
 
 def _counted(intent: Intent, written: _Written, new: DatasetRecord, begun: Changed) -> Changed:

@@ -52,6 +52,8 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     """Some of its rows may have lost unnoted, on days that adds no longer ask about."""
     followers: tuple[int, ...] = ()
     """If an erasure has hidden its name: some files that are known to sort after it."""
+    cut_weeks: tuple[int, ...] = ()
+    """Those in which it lost rows as they came, or to a drop that ended within the week."""
 
     @property
     def path(self) -> str:

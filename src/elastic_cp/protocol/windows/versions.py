@@ -127,7 +127,7 @@ def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: rang
             raise InputError(
                 f"the week of {date_of(monday)} was {gone} from dataset {dataset.name}, and lacks rows. "
                 "Add its files again, with those that had its late rows. If a new export has brought it "
-                f"back, add that once more with --refill {date_of(said)}. "
+                f"back, add that once more with --refill {date_of(said)}{' --yes' * (said == first)}. "
                 "Or choose other dates with --since and --until. To go on without those rows, say "
                 f"--closed {date_of(days[0])}..{date_of(days[-1])}"
             )

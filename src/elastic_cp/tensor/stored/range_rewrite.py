@@ -184,6 +184,8 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
     refiled: int
     """Stored rows that were booked to their days afresh."""
     erased_by_day: dict[int, int] = {}
+    cut_weeks: list[tuple[int, int]] = []
+    """Numbers of files, each with a week in which some of its rows were read and dropped."""
 
     @staticmethod
     def total(parts: Sequence["Counts"]) -> "Counts":
@@ -207,6 +209,7 @@ class Counts(msgspec.Struct, frozen=True, eq=False):
             sum(own.undated for own in parts),
             sum(own.refiled for own in parts),
             by_key(own.erased_by_day for own in parts),
+            sorted(set().union(*(own.cut_weeks for own in parts))),
         )
 
 
@@ -297,6 +300,7 @@ class Rewriter:
         self._has_lists = set(range(replaced))
         self._cancelled: dict[int, list[Array]] = defaultdict(list)
         self._rows_written = Counter[int]()
+        self._cut_weeks: set[tuple[int, int]] = set()
         self._weeks_of_files: set[tuple[int, int]] = set()
         self._gains = np.zeros(len(self._days), np.int64)
         self._erased = {name: Erased(listed, plan.salt) for name, listed in plan.erased.items()}
@@ -479,6 +483,7 @@ class Rewriter:
             self._undated,
             self._refiled,
             dict(self._erased_days),
+            sorted(self._cut_weeks),
         )
 
     def _end(self, week: int, high: int) -> Ended:
@@ -814,6 +819,12 @@ class Rewriter:
         if self._dated and (first := self._plan.first_day) is not None and (self._days < first).any():
             is_kept = looked_up(self._days >= first, rows.columns[self._dated])
             self._refuse_doubtful_drop(rows, is_kept, first)
+            cut = rows.only(
+                np.logical_not(np.logical_or(is_kept, rows.columns[VOID] & (IS_VOID | self._no_date)))
+            )
+            files, weeks = (each(own, cut.size) for own in (cut.columns[FILE], self._weeks_of(cut)))
+            files, weeks = np.divmod(np.unique(files * len(self._weeks) + weeks), len(self._weeks))
+            self._cut_weeks.update(zip(files.tolist(), self._weeks[weeks].tolist(), strict=True))
             last = each(rows.columns[FILE], rows.size).max(where=np.logical_not(is_kept), initial=-1)
             rows, self._dropped_from = rows.only(is_kept), max(self._dropped_from, int(last) + 1)
         long = self._plan.long_column.name

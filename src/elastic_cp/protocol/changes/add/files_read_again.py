@@ -9,11 +9,11 @@ Rules:
 - A week is back once those files are read, once other files have given each day as many rows as it had, or
   on the user's word.
 - After a drop is taken back, each file is read again when it is next named, for its rows of those days.
-  A week in which it had stored rows waits for that, or for the user's word.
+  A week in which it lost rows waits for that, or for the user's word.
 - So it is after `--settled-before`, for the hashes of its rows that have lost.
 """
 
-from bisect import bisect
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from datetime import date
 from itertools import product
@@ -60,16 +60,13 @@ def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple
         if own.undated_day is None and not has_key and _may_lack_undated(dataset, at, own, day_of(first)):
             last = sunday_of(max(own.weeks or [0])) if any(own.weeks or ()) else end
             added[at] = replace(own, undated_day=min(last, end - 1))
-    weeks = {
-        week
-        for own in added
-        for week in own.weeks or ()
-        if week_of(day_of(first)) <= week <= week_of(end - 1)
-    }
-    unread = {week: tuple(at for at, own in enumerate(added) if week in (own.weeks or ())) for week in weeks}
-    return replace(dataset, before=first, unrefilled=dataset.unrefilled | unread), replace(
-        notes, added=tuple(added)
-    )
+    unread = defaultdict[int, tuple[int, ...]](tuple)
+    for at, own in enumerate(added):
+        for week in {*own.cut_weeks, *(week for week in own.weeks or () if week < week_of(end))}:
+            if week_of(day_of(first)) <= week <= week_of(end - 1):
+                unread[week] += (at,)
+    unread |= {week: tuple(sorted({*own, *unread[week]})) for week, own in dataset.unrefilled.items()}
+    return replace(dataset, before=first, unrefilled=dict(unread)), replace(notes, added=tuple(added))
 
 
 def unguarded(notes: Notes, old: DatasetRecord, new: DatasetRecord) -> Notes:
@@ -146,13 +143,7 @@ def to_read(
             f"row, so it cannot tell which rows they correct. {way}; "
             "or say --allow-overlap if the rows that are gone correct none"
         )
-
-    def may_be_repeated(own: Added) -> bool:
-        """By a file that would then beat a late correction of it."""
-        late = paths[(place := bisect(paths, own.place)) : place + 1]
-        return any(path < added[rival].place for path in late for rival in own.lost_to or ())
-
-    repeated = {at for at in given if dataset.reverts is False and may_be_repeated(added[at])}
+    repeated = file_order.repeated_across(added, given, paths) if dataset.reverts is False else set()
     return sorted(restored | unhashed | repeated | (rivals.keys() & given))
 
 
@@ -179,6 +170,22 @@ def with_weeks(files: Sequence[Added], written: Collection[tuple[int, int]]) -> 
     for at, week in written:
         if (weeks := noted[at].weeks) is not None and week not in weeks:
             noted[at] = replace(noted[at], weeks=tuple(sorted((*weeks, week))))
+    return tuple(noted)
+
+
+def with_cuts(
+    files: Sequence[Added], cut: Collection[tuple[int, int]], dataset: DatasetRecord, first_day: int | None
+) -> tuple[Added, ...]:
+    """`cut` is as in the counts. The dataset's tiles that end before the first day have gone unread."""
+    noted, week = list(files), int(week_of(first_day or 0))
+    gone = (
+        own
+        for own in dataset.tile_files
+        if own.last_day < (first_day or 0) and week_of(own.first_day) == week
+    )
+    between = set[int]().union(*(range(len(files))[slice(*own.inputs)] for own in gone))
+    for at, own in (*cut, *((at, week) for at in between if week in (files[at].weeks or ()))):
+        noted[at] = replace(noted[at], cut_weeks=tuple(sorted({*noted[at].cut_weeks, own})))
     return tuple(noted)
 
 

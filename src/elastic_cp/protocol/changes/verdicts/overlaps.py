@@ -43,7 +43,7 @@ def overlap_among(
 
 def refuse_stored_rows(old: DatasetRecord, inputs: Inputs, added: Sequence[Added], counts: Counts) -> None:
     name, files = old.name, [source.file for source, _ in shuffle_steps.pieces_of(inputs)]
-    if copy := first_copy(counts.copied):
+    if copy := first_copy(counts.copied, old.rows_by_day):
         new, (other, is_stored) = copy.new // 2, divmod(copy.other, 2)
         source = "several files" if other < 0 else added[other].name(other) if is_stored else None
         holder = f"dataset {name} has from {source}" if source else f"{files[other].path} has"
