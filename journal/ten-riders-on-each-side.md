@@ -26,6 +26,8 @@ A large block reads only its busiest riders, with about two million entries, and
 | 20,000, 300, 8 | 276 | 262 |
 | 4,000, 100, 8 | 69 | 55 |
 
+The first version handed a whole block's arrays to C. A block that is kept in pages has none, so every fit in little memory failed until that was mended, within the hour. We had run only the tests of comparisons.
+
 A card for cash fares would withhold every station, so a giant that is at most of them is passed over.
 
 **What still rests on an assumption.** A label with over 1,800 taps a week, and nine times its busiest card's, is shown whatever the sum is. The old rule still serves for a warm start's handed-on days, and for results of earlier releases.
