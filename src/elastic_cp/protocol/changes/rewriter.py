@@ -133,7 +133,8 @@ class Rewriting:
         if key not in drafts.writes:
             draft = drafts.by_block.pop(block, None)
             # A write that has failed since it was reported leaves an empty draft, to which nobody has sent.
-            if plan.form.pieces and not (draft and draft.receipts.touched().any()):
+            has_any = draft and (draft.receipts.are_complete() or draft.receipts.touched().any())
+            if plan.form.pieces and not has_any:
                 raise Refused("stale", f"the rows of range {block} must be sent again")
             receipts = {} if request.part else {block: draft.receipts if draft else Receipts.none(0)}
             begun, pace = Drafted(request.reading, plan.form.grid, receipts), m.Pace()
