@@ -102,6 +102,8 @@ A model that wrote none of these changes read each against the test before it. W
 | The deleted `test_replaced_values.py` | No label reaches the ledger now, so nothing empties its log. `test_riders_in_etcd.py` searches every byte, and `test_machine_starts.py` deletes on a full disk. |
 | The other eight deleted files | By their commits and the names of their tests, they went with stability, the single predictive figure, verification in parts, the readers' editions and the old order of files. We did not look for a successor to each test. |
 
+27f65bc9 changed which of two tied ranks a fit keeps, and so its forgery was no longer a breach. This reader replaced it with one for each side of the new rule, which needs another reading.
+
 ### Weaker since the product is
 
 | Test | What the product no longer does |

@@ -391,7 +391,18 @@ def a_rank_that_predicts_better(story):
 
 @breaks("a job ends as its ranks did, on the one that predicts best")
 def a_smaller_rank_that_is_tied(story):
-    story.first["latest"].update(rank=1, outcome="converged", predictive_interval=[-1.0, 1.0])
+    _tie_with(story, 1, [0.39, 0.59])
+
+
+@breaks("a job ends as its ranks did, on the one that predicts best")
+def a_larger_rank_that_is_tied_but_likely_better(story):
+    _tie_with(story, 1000, [0.5, 0.7])
+
+
+def _tie_with(story, rank, interval):
+    for event in filter(lambda each: each["latest"], story.history):
+        event["latest"]["predictive_interval"] = [0.4, 0.6]
+    story.first["latest"].update(rank=rank, outcome="converged", predictive_interval=interval)
 
 
 @breaks("a job ends as its ranks did, on the one that predicts best")
