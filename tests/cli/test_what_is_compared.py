@@ -59,6 +59,18 @@ def test_a_window_has_no_figure_of_under_ten_riders_in_its_newest_week(cluster, 
     assert "Stop 03 has" not in what_changed(result)
 
 
+@pytest.mark.xfail(strict=True, reason="no rider is taken to have over 200 taps a week, unless in all weeks")
+def test_nine_riders_with_forty_taps_a_day_in_the_newest_week_do_not_pass_for_ten(cluster):
+    result = fit(closed_but_for(9, 40), 1, modes=MODES, cluster=cluster)
+    assert "Stop 03" not in rows_of(changes(result, by="station")).index
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a copy's sums go with its first mode of time")
+def test_a_copy_by_date_and_hour_is_compared(cluster, tmp_path):
+    result = fit(weeks(2), 1, modes=["card", "station", "time:date", "time:hour"], cluster=cluster)
+    assert len(changes(result.strip(tmp_path / "copy"), by="station")) == len(STATIONS)
+
+
 def test_a_card_for_cash_fares_withholds_no_station_of_a_window(cluster):
     taps = weeks(8)
     taps = taps.assign(card=taps.card.mask(taps.index % 4 == 0, "cash"))
