@@ -22,3 +22,7 @@ A new tester then showed the case that I had left: a name that was deleted at th
 
 - One run of `weekly-fit` as root left a lock that the service could not open. The lock is now writable for all. Locking the folder in its place may fail on NFS. `tests/cli/test_weekly_reruns.py` checks the mode.
 - `cluster forget` took a dataset's files, which some kept fit had read, for input that only that machine had. They no longer count. See the last test of `tests/simulation/test_forgetting.py`.
+
+## A restore of an earlier release's backup never started
+
+`tests/upgrade/test_datasets.py` found this in a fix of this round. A restored node marked the tokens before it ran, but nothing can be written until a node of this release leads. With an earlier release's ledger it now does both side by side. A gateway that stayed up can then serve the backup's tokens for the moment between the two.

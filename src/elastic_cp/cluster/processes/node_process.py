@@ -94,11 +94,17 @@ def run(config: ClusterConfig, plan: NodePlan, make_node: MakeNode, on_ready: Ca
 
 async def _run_once_noted(node: Program, me: Member, ledger: Ledger) -> None:
     """A restore leaves this mark. A gateway takes a leader for the sign that the tokens have been marked."""
-    if (mark := Path(me.data_dir, RESTORED)).exists():
-        await Registry(ledger).restore_tokens()
-        with contextlib.suppress(OSError):
-            mark.rmdir()
-    await node.run()
+    mark, registry = Path(me.data_dir, RESTORED), Registry(ledger)
+
+    async def note() -> None:
+        if mark.exists():
+            await registry.restore_tokens()
+            with contextlib.suppress(OSError):
+                mark.rmdir()
+
+    if mark.exists() and await registry.is_of_this_release():
+        await note()
+    await every([node.run(), note()])
 
 
 def make_host(config: ClusterConfig, plan: NodePlan, me: Member, network: Network, ledger: Ledger) -> Host:

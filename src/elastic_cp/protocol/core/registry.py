@@ -751,6 +751,11 @@ class Registry:
         self._is_of_this_release = entry is None or entry.value[0] == FORMAT
         return (decode(entry, Lease), entry.revision) if entry else (None, 0)
 
+    async def is_of_this_release(self) -> bool:
+        """Otherwise nothing can be written until one of its nodes leads."""
+        self._lease(await self._retry(lambda: self._ledger.read(LEASE_KEY)))
+        return self._is_of_this_release
+
     async def _require_this_release(self) -> None:
         if not self._is_of_this_release:
             self._lease(await self._ledger.read(LEASE_KEY))
