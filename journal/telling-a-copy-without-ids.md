@@ -30,7 +30,7 @@ A model-run test of `1493739c` had four finds. The rule before had been right on
 |---|---|---|
 | One of five depots sent a day again: 120,000 taps for 100,000. | The exception for five files also left out stored ones. | It holds only within an add. Each new file meets each stored one, up to 256 pairs for a row. |
 | Half of a day with cards and dates, and then all of it: 30,000 for 20,000. | The sides were not alike in size. | The old rule is back beside the new one: 80% of the smaller side's rows, exactly as often. So one statistic did not suffice. |
-| A day with cards came again with a tenth corrected, and counted twice. | A corrected row differs both ways by one, as dealt rows do. | Where most rows come once, dealt files must differ in a fifth. |
+| A day with cards came again with a tenth corrected, and counted twice. | A corrected row differs both ways by one, as dealt rows do. | Where most rows come once, dealt files must differ in a seventh. A fifth refused exports in four parts. |
 | Two tables of counts with zeros at night were refused every night. | The zeros agreed, and quarters in which no row agrees are not in the sum. | Rows of value 0 are left out. |
 
 Each has a test at the end of `tests/cli/test_known_files.py`. Tables whose nights agree in another value can still be refused.

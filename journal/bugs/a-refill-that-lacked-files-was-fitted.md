@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| One feed's files had been archived, so the refill did not name them. The next result had 3,500 of 4,200 taps, and no note. | The refill lowered the first date at once, and nothing looked at the files that it had not read. | The record lists, by week, the files that had stored rows in it. Until they are read, a fit of that week is refused as after an unload, and `--refill` with the date that it names says that the week is whole. |
+| One feed's files had been archived, so the refill did not name them. The next result had 3,500 of 4,200 taps, and no note. | The refill lowered the first date at once, and nothing looked at the files that it had not read. | The record lists, by week, the files that had stored rows in it. Until they are read, a fit of that week is refused as after an unload, and `--refill` with the date that it names and `--yes` says that the week is whole. Without `--yes`, a refill day by day said so on its second day. |
 | A window into dropped days was told to add the files, which did nothing, or to say `--closed`, which published half of the taps. | The check of the period did not know of the drop. | A dataset's counts carry its first day, and the refusal names `--refill`. |
 | Under `--no-reverts`, a refill was refused for a deleted file of five weeks before, probably since one of its taps was dated 2052. | Any week from the first date on counted. | Only the refilled weeks do. This has no test. |
 
@@ -12,7 +12,7 @@
 
 **My first fix went by the weeks in which a file had stored rows.** A new tester showed both ends of that. Files whose rows were dropped as they came were not waited for (2,100 of 2,800 taps), and after a drop within a week, the files of its kept days were. Each file now also notes the weeks in which it lost rows in those two ways. `just_the_files` in the same test file shows it.
 
-**What stays.** An earlier release noted neither, so only its drops of whole weeks make a week wait. A refill from within a week also waits for the files of its earlier days.
+**What stays.** An earlier release noted neither, so after its drop within a week, all of that week's stored files are waited for. A refill from within a week also waits for the files of its earlier days.
 
 **Cost.** The record and a job's counts each have a new field, with a default.
 

@@ -207,9 +207,10 @@ def test_a_week_whose_refill_lacks_a_stored_file_is_not_fitted(cluster, dataset,
     dataset.add(rail, refill=day(0))
     assert dataset.show().unloaded_weeks == (day(0),)
     assert inspect(dataset, cluster=cluster, since=day(7)).rows == 200
-    with pytest.raises(InputError, match=f"lacks rows.*--refill {day(6)}"):
+    dataset.add(rail, refill=day(1))
+    with pytest.raises(InputError, match=f"lacks rows.*--refill {day(6)} --yes"):
         inspect(dataset, cluster=cluster)
-    dataset.add(rail, refill=day(6)) if is_gone else dataset.add(tmp_path)
+    dataset.add(rail, refill=day(6), yes=True) if is_gone else dataset.add(tmp_path)
     assert inspect(dataset, cluster=cluster).rows == 600 - 200 * is_gone
 
 

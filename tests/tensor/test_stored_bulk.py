@@ -60,6 +60,8 @@ def history(adds, rng, **options):
             told.append(msgspec.to_builtins(reply.counts, enc_hook=np.ndarray.tolist))
             weeks.update(told[-1]["weeks_of_files"])
             told[-1]["weeks_of_files"] = sorted(weeks)
+            earlier = sum(map(len, adds[:number]))  # So does which of them a drop reads.
+            told[-1]["cut_weeks"] = [own for own in reply.counts.cut_weeks if own[0] >= earlier]
     return (
         *told,
         held.record.rows_by_day,

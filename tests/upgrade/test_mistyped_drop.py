@@ -110,3 +110,22 @@ def test_rows_without_a_time_that_came_back_go_with_their_own_week(release, tmp_
                 assert inspect(dataset, cluster=cluster, modes=["card", "station"]).rows == left
         finally:
             cluster.down()
+
+
+@pytest.mark.parametrize("release", ["94699a4e"], indirect=True)
+def test_a_week_that_the_release_dropped_in_part_waits_for_its_files(release, tmp_path):
+    home, paths = tmp_path / "cluster", [write(tmp_path / f"in/{own}.csv", taps(own)) for own in range(3)]
+    release.run("cluster", "up", home, "--nodes", 1)
+    try:
+        words = "--modes", ",".join(STORED), "--no-key", "--cluster", home
+        release.run("dataset", "add", "taps", *paths, *words)
+        release.run("dataset", "drop", "taps", "--before", day(2), "--cluster", home)
+    finally:
+        release.run("cluster", "down", home)
+    with Cluster.up(home) as cluster:
+        try:
+            (dataset := cluster.dataset("taps")).add(paths[0], refill=day(0))
+            assert dataset.show().unloaded_weeks == (day(0),)
+            assert (dataset.add(paths).rows, dataset.show().unloaded_weeks) == (600, ())
+        finally:
+            cluster.down()

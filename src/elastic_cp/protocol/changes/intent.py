@@ -62,12 +62,13 @@ class Intent:
     @property
     def refilled_week(self) -> int | None:
         """One that lacks files, and that the add says is whole. The first date only takes a drop back, so
-        that it can be repeated. If its week has no other, it takes `--yes`."""
+        that it can be repeated. If its week has no other, or was once dropped, it takes `--yes`."""
         day, before = self.change.refills, day_of(self.claimed.before or date.min)
         is_alone = self.change.yes and before == sunday_of(week_of(before))
         is_said = day and day_of(day) >= before + (not is_alone)
         week = int(week_of(day_of(day))) if day and is_said else None
-        return week if week in self.dataset.unloaded | self.dataset.unrefilled else None
+        is_due = week in self.dataset.unloaded or (self.change.yes and week in self.dataset.unrefilled)
+        return week if is_due else None
 
     @property
     def repeats_erasures(self) -> bool:

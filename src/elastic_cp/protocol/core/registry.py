@@ -754,7 +754,7 @@ class Registry:
     async def is_of_this_release(self) -> bool:
         """Otherwise nothing can be written until one of its nodes leads."""
         self._lease(await self._retry(lambda: self._ledger.read(LEASE_KEY)))
-        return self._is_of_this_release
+        return bool(self._is_of_this_release)
 
     async def _require_this_release(self) -> None:
         if not self._is_of_this_release:

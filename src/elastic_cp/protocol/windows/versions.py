@@ -124,10 +124,11 @@ def _refuse_unloaded(dataset: DatasetRecord, options: InputOptions, window: rang
         if not closed.issuperset(days):
             said = monday + 6 if days[0] == first else days[0]  # The first date only takes a drop back.
             gone = "unloaded" if week_of(monday) in dataset.unloaded else "once dropped"
+            yes = " --yes" * (said == first or gone != "unloaded")
             raise InputError(
                 f"the week of {date_of(monday)} was {gone} from dataset {dataset.name}, and lacks rows. "
                 "Add its files again, with those that had its late rows. If a new export has brought it "
-                f"back, add that once more with --refill {date_of(said)}{' --yes' * (said == first)}. "
+                f"back, add that once more with --refill {date_of(said)}{yes}. "
                 "Or choose other dates with --since and --until. To go on without those rows, say "
                 f"--closed {date_of(days[0])}..{date_of(days[-1])}"
             )

@@ -31,7 +31,7 @@ PART_SHARE, FEWEST_ROWS, FEWEST_DISTINCT = 0.8, 50, 8
 LIKE_SHARE = 0.7
 MOST_DISPERSION, LEAST_EVIDENCE = 0.4, 12
 """A copy's chi-square for a degree of freedom; and Chernoff's exponent for chance to give one so low."""
-LEAST_DEALT_SHARES = 1 / 12, 1 / 5
+LEAST_DEALT_SHARES = 1 / 12, 1 / 7
 """Of the distinct rows, each of two dealt files has the greater count in at least so many. The second
 holds where most come only once, since there a corrected row differs both ways too."""
 _ONE, _KEYS, _TABLES_AT_ONCE = 1 << 20, 3, 64

@@ -61,8 +61,9 @@ def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple
             last = sunday_of(max(own.weeks or [0])) if any(own.weeks or ()) else end
             added[at] = replace(own, undated_day=min(last, end - 1))
     unread = defaultdict[int, tuple[int, ...]](tuple)
+    is_noted = any(week_of(end) in own.cut_weeks for own in added)  # Earlier releases noted no cuts.
     for at, own in enumerate(added):
-        for week in {*own.cut_weeks, *(week for week in own.weeks or () if week < week_of(end))}:
+        for week in {*own.cut_weeks, *(week for week in own.weeks or () if week <= week_of(end) - is_noted)}:
             if week_of(day_of(first)) <= week <= week_of(end - 1):
                 unread[week] += (at,)
     unread |= {week: tuple(sorted({*own, *unread[week]})) for week, own in dataset.unrefilled.items()}
