@@ -60,8 +60,11 @@ def test_a_window_has_no_figure_of_under_ten_riders_in_its_newest_week(cluster, 
 
 
 @pytest.mark.xfail(strict=True, reason="no rider is taken to have over 200 taps a week, unless in all weeks")
-def test_nine_riders_with_forty_taps_a_day_in_the_newest_week_do_not_pass_for_ten(cluster):
-    result = fit(closed_but_for(9, 40), 1, modes=MODES, cluster=cluster)
+def test_nine_riders_with_thirty_taps_a_day_in_the_newest_week_do_not_pass_for_ten(cluster):
+    taps = closed_but_for(9, 30)
+    times = [at(14 + n % 7, 6) + pd.Timedelta(seconds=9 * n) for n in range(9 * 30 * 7)]
+    taps.loc[taps.card.str[0] == "S", "time"] = times  # All within their days.
+    result = fit(taps, 1, modes=MODES, cluster=cluster)
     assert "Stop 03" not in rows_of(changes(result, by="station")).index
 
 

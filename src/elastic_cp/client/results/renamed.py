@@ -42,10 +42,14 @@ def joined(sides: Sides, patterns: Sequence[Patterns]) -> tuple[Sides, Sequence[
 
 def _successions(sides: Sides, axis: str) -> list[tuple[int, int]]:
     """The new one begins once the old has ended, is about as busy, and is used in the same way."""
-    if (by_day := sides.sums.over(DAY, axis)) is None:
+    if (table := sides.sums.table(DAY, axis)) is None:
         return []
-    by_day = by_day[np.argsort(np.array(sides.dates)) if sides.dates else slice(None, None, -1)]
-    first, last = (by_day > 0).argmax(axis=0), len(by_day) - 1 - (by_day > 0)[::-1].argmax(axis=0)
+    order = np.argsort(np.array(sides.dates)) if sides.dates else slice(None, None, -1)
+    by_day = table.values[order].astype(float)
+    is_open = (by_day > 0) | (
+        False if table.unknown is None else table.unknown[order]
+    )  # An outage is no end.
+    first, last = is_open.argmax(axis=0), len(by_day) - 1 - is_open[::-1].argmax(axis=0)
     rates, margin = by_day.sum(axis=0) / (last - first + 1), len(by_day) > 2
     is_notable = rates >= LEAST_NEW / FAR**2 * by_day.sum() / len(by_day)
     olds, news = (np.flatnonzero(is_notable & own) for own in (last < len(by_day) - 1, first > 0))
