@@ -407,3 +407,7 @@ With a key and 6 million riders, at `fd0a45b5`, six refreshes took 7.6 to 9.6 s,
 | 30 million | 3.05 to 3.70 | 3.12 to 3.72 | 1.05 |
 
 The fits agree to three digits. The whole took 1.04 times the processor's time, and the closing step is one more exchange. The newer commit's runs also waited three times as long for the host's cores, and `inspect` and `status` have ranges that overlap. So the cold fit's 1.12 on 64 machines does not show on one.
+
+## The seventh question
+
+Loads now tell riders from trips by their rows and count the busiest cards, and every Poisson fit closes on whole counts. Is the keyed schedule still exact on 512 nodes, without a false alarm, and no slower? And is the cold fit's 1.12 real? Only 64 machines have the labels and the tails that decide this.
