@@ -10,6 +10,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [auditing-a-rest](auditing-a-rest.md) | 200 more passes before a fit whose components cancel says converged | Stands |
 | [three-steps-a-week](three-steps-a-week.md) | A warm fit's passes, and the last pass that closes the center | Stands; its aim is missed |
 | [closing-the-center](closing-the-center.md) | One last exchange builds the shared rows from every block's counts | Stands |
 | [checking-a-fit-as-it-runs](checking-a-fit-as-it-runs.md) | A fit's checks of its own totals, and what they cannot see | Stands |
@@ -81,6 +82,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [telling-a-copy-without-ids](telling-a-copy-without-ids.md) | One test of chance for overlaps where equal rows are usual | Stands |
 | [the-first-half-of-a-keyed-refresh](the-first-half-of-a-keyed-refresh.md) | The listing, the shuffle and the write of a week | Stands; its aim is missed |
 | [a-head-start-for-the-window](a-head-start-for-the-window.md) | From a refresh's written week to its first pass | Stands; its aim is missed |
 | [checks-of-the-tensor](checks-of-the-tensor.md) | Counts and checksums from the input to the blocks, and their cost | Stands |
@@ -139,6 +141,8 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [what-failures-must-cost](what-failures-must-cost.md) | Which of the promises' exceptions are limits, and which choices | Stands |
+| [pushing-the-queue](pushing-the-queue.md) | Turnover, restarts and storms of faults beside a full queue | Stands |
 | [a-change-keeps-its-work](a-change-keeps-its-work.md) | What survivors keep of an add or an erasure | Stands |
 | [the-list-of-unended-jobs](the-list-of-unended-jobs.md) | A takeover that does not read the history | Stands |
 | [the-leaders-bounds](the-leaders-bounds.md) | The leader's tables and waits, and their tests | Stands |
@@ -242,6 +246,7 @@ Today's are in [docs/](../README.md#documentation), and the alternatives that lo
 
 | Entry | Subject | Today |
 |---|---|---|
+| [where-the-pages-disagreed](where-the-pages-disagreed.md) | 24 contradictions of the manual, and which side gave way | Stands |
 | [checking-the-fixes-of-94699a4e](checking-the-fixes-of-94699a4e.md) | What model-run testers found in that release and in its fixes, and their leads | Stands |
 | [faults-on-the-fast-refresh](faults-on-the-fast-refresh.md) | A model-run check of previews, touched rows, questions and the gateway | Stands |
 | [a-first-reading-of-the-manual](a-first-reading-of-the-manual.md) | What a model that was new to the project misread | Stands |

@@ -411,3 +411,24 @@ The fits agree to three digits. The whole took 1.04 times the processor's time, 
 ## The seventh question
 
 Loads now tell riders from trips by their rows and count the busiest cards, and every Poisson fit closes on whole counts. Is the keyed schedule still exact on 512 nodes, without a false alarm, and no slower? And is the cold fit's 1.12 real? Only 64 machines have the labels and the tails that decide this.
+
+## The seventh table, at `7869fe97`
+
+Both commits' clusters ran on the same 64 machines, one idle while the other worked. The newer went first in each pair.
+
+| Seconds: the command (load, fit, export, wait) | `94699a4e` | `7869fe97` |
+|---|---|---|
+| Adding eight weeks | 114.3 | 80.4 |
+| The refresh | 23.4 (13.4, 5.4, 2.4, 1.5) | 24.0 (15.1, 4.9, 1.1, 2.3) |
+| | 20.8 (10.8, 5.7, 2.4, 1.4) | 21.0 (13.3, 3.7, 0.9, 2.6) |
+| | 19.3 (10.3, 4.0, 3.9, 0.6) | 18.3 (10.8, 4.0, 1.3, 1.6) |
+| A cold fit | 17.7 (3.6, 8.8, 2.4, 2.5) | 20.4 (4.2, 11.2, 1.9, 2.8) |
+| | 15.1 (3.3, 7.3, 2.4, 1.5) | 18.3 (4.3, 9.9, 2.2, 1.5) |
+| | 14.1 (2.8, 7.4, 2.3, 1.2) | 15.7 (3.8, 7.0, 2.5, 1.8) |
+| `report`; `verify` | | 2.8; 21.4 |
+
+Every total equals the release's, and the one that the generator gave for the sixth table. The last refresh passed `verify`, and no node logged a warning. Totals by day and station were not compared again.
+
+**The refresh is no quicker than the release, and the cold fit is slower in all three pairs.** The export is not the cause, as we had guessed from the one-core machines. The load takes 0.6 to 1 s more, and the fit 2.5 s more in two pairs. We cannot divide that further: the client's traces were too large to be fetched, and we had given the machines back before we saw it.
+
+On 32 cores, with four keyed weeks of 4 million cards, `e7d4e815` and `f893bc3d` refreshed in 6.46, 5.13, 5.04 and 5.77, 5.02, 5.30 s, and fitted cold in 5.63, 5.12, 5.73 and 5.80, 5.27, 5.94. The blocks' build rose from 0.21 to 0.34 s, which is where the busiest riders are now counted, and the cold fit is back at five exchanges.

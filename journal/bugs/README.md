@@ -8,20 +8,16 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
-| [Six more holes in the fixes of adds](a-second-tester-of-the-fixes-of-adds.md) |  |
+| [With `--no-reverts`, a late correction lost to a repeat of the old row](a-late-correction-lost-to-a-repeat.md) |  |
+| [One busy card was an anomaly](one-busy-card-was-an-anomaly.md) |  |
+| [A file's size decided whether it was edited or corrected](sizes-decided-whether-a-file-was-edited.md) |  |
+| [What still read as a change](what-still-read-as-a-change.md) |  |
 | [`verify` held every row of a giant card](verify-held-every-row-of-a-giant-card.md) |  |
 | [The fixes of comparisons left out too much](the-fixes-of-comparisons-left-out-too-much.md) |  |
-| [A long or full queue fails under one fault](a-long-queue-under-faults.md) |  |
-| [A restore brought revoked tokens back to life](a-restore-revived-tokens.md) |  |
-| [An overlapping export counted twice where equal rows are usual](an-export-counted-twice-where-equal-rows-are-usual.md) |  |
 | [An erased rider leaves three traces](erased-riders-leave-traces.md) |  |
-| [After an erasure, a late file or an edited one undid corrections](hidden-names-and-edited-files.md) |  |
-| [Hours that nobody observed were falls](hours-that-nobody-observed-were-falls.md) |  |
 | [Labels were hidden before they were summed](labels-were-hidden-before-they-were-summed.md) |  |
 | [After `--settled-before`, old rows undid corrections unnoticed](settled-days-had-no-guard.md) |  |
-| [Sound fits were stopped](sound-fits-were-stopped.md) |  |
 | [Three kinds of input that look like sound ones](three-inputs-that-cannot-be-judged.md) |  |
-| [Holes in the fixes of tickets, counted riders and erasures](what-new-testers-found-in-the-gateways-fixes.md) |  |
 | [A paused node once never came back](a-paused-node-never-came-back.md) |  |
 | [With twelve nodes a core and full links, a stall can be false or late](busy-cores-make-stalls-false-or-late.md) | cluster 20 |
 | [Jobs that still wait too long](jobs-that-still-wait-too-long.md) |  |
@@ -51,6 +47,31 @@ A case such as `storage-2` is a numbered find of the first independent testing (
 
 | Bug | Cases |
 |---|---|
+| [A block on disk failed its load](a-block-on-disk-failed-its-load.md) |  |
+| [A cell whose small counts added up to over 2³¹ failed its job](a-cell-of-billions-read-as-negative.md) |  |
+| [A crowd's deletions undid each other, and one was told that its job never existed](a-crowds-deletions-undid-each-other.md) |  |
+| [A gateway confirmed a guess, and other releases were misnamed](a-gateway-confirmed-a-guess-and-misnamed-releases.md) |  |
+| [A kept write that failed after it was reported counted as an internal error](a-kept-write-failed-after-its-report.md) |  |
+| [A label whose given cells were all zero was scored as a new one](a-label-of-zeros-was-scored-as-new.md) |  |
+| [A long or full queue fails under one fault](a-long-queue-under-faults.md) |  |
+| [A query waited behind a job that lacked a second machine](a-query-waited-behind-a-job-without-a-second-machine.md) |  |
+| [After `--refill`, days that lacked stored files were fitted as whole](a-refill-that-lacked-files-was-fitted.md) |  |
+| [A restore brought revoked tokens back to life](a-restore-revived-tokens.md) |  |
+| [Six more holes in the fixes of adds](a-second-tester-of-the-fixes-of-adds.md) |  |
+| [An S3 answer that was cut within its headers ended a listing](an-answer-cut-in-its-headers-ended-a-listing.md) |  |
+| [An overlapping export counted twice where equal rows are usual](an-export-counted-twice-where-equal-rows-are-usual.md) |  |
+| [`assign` divided a dense slice by other slices' values](assign-read-other-riders-values.md) |  |
+| [Components were divided by the later weights](components-were-divided-by-the-later-weights.md) |  |
+| [Fits ended on a sample's counts, and the check excused them](fits-ended-on-a-samples-counts.md) |  |
+| [Four leads about later input](four-leads-about-later-input.md) |  |
+| [After an erasure, a late file or an edited one undid corrections](hidden-names-and-edited-files.md) |  |
+| [Hours that nobody observed were falls](hours-that-nobody-observed-were-falls.md) |  |
+| [Intervals and stated sizes lacked the shared shift](intervals-and-stated-sizes-lacked-the-shared-shift.md) |  |
+| [Small faults of refills and restarts](small-faults-of-refills-and-restarts.md) |  |
+| [Sound fits were stopped](sound-fits-were-stopped.md) |  |
+| [After a takeover, `status` read every kept job and blamed the ledger](status-read-every-kept-job.md) |  |
+| [Three ways past the wait that follows a restore](three-ways-past-a-restores-wait.md) |  |
+| [Holes in the fixes of tickets, counted riders and erasures](what-new-testers-found-in-the-gateways-fixes.md) |  |
 | [A gateway's calls fought for the ledger](a-gateways-calls-fought-for-the-ledger.md) |  |
 | [A new file was missing on its own node](a-new-file-was-missing-on-its-own-node.md) |  |
 | [A refresh began a deleted dataset again, without its first add's options](a-refresh-began-a-deleted-dataset.md) |  |
