@@ -41,19 +41,6 @@ Second readers named these, and they stand: the simulator's checker of changes a
 `test_forgotten_hashes` allows one question. Two tests of proxies got longer waits while they were being written. The new comparison of faulted and clean fits lost its case of `poisson-log` in the last save, and a test without a fault stands in for it.
 `test_lone_slices` leaves its worst row out of one bound, and gains another. One was put right: `has_rested` accepted `stopped` whenever the code under test reported a doubt, so it could not see a false one.
 
-## Leads that nobody has followed
-
-These were read in the code or seen once, and none has a script.
-
-- **Fits.** `tied` and `average` said "converged" with stations of about three taps at 0.68 to 1.55 times their counts. The closing step and the cut of late passes have not run on dozens of machines.
-- **Input.** Four leads [have been followed](bugs/four-leads-about-later-input.md).
-- **Erasures.** A warm start that is submitted before an erasure and runs after it has the rider in `previous/`. An add that is refused after an erasure can quote the rider's row.
-  A dataset that is begun again forgets which labels were taken out of its filters. An id that is glued to letters, as in `card700021.csv`, is not hidden.
-- **Restores.** Those leads [have been followed](bugs/three-ways-past-a-restores-wait.md).
-- **The gateway.** A filter that differs from a withheld label only in case is refused, which confirms the guess. A client of `94699a4e` sends no ticket with `dataset delete`. Clients and gateways of different releases fail with misleading messages.
-  One gateway that stayed up through a local cluster's restore never found the ledger again. A filter's riders under `--absent unknown` are counted without their values.
-- **Comparisons.** Without a mode of time, and with only one end named on a side, `anomalies` holds one week against four without a note. An outage of weight 0.9 that a fit passes over takes its days from all labels.
-
 ## The fixes for speed and at the limits
 
 Five model-run tests of about half an hour each read these changes and tried them on real nodes.
@@ -65,11 +52,30 @@ Five model-run tests of about half an hour each read these changes and tried the
 | Changes on several machines | None, in about 100 changes under as many faults |
 | Fits | None, in about 150 fits on 8 to 36 nodes |
 
-**Tests that became less strict.** `test_lost_blocks.py` no longer demands that a lost block exchange before the closing step. `test_vanishing` no longer bounds a job's wait for last copies. `test_churn.py` lost its uneven share among heirs. A second correction under a fixed name is now expected to be refused. A lost job without extended attributes has no test. `test_takeover.py` had been eased, and its first case is back as an expected failure.
+Their leads and the tests that had become less strict have since been followed up; see [the second readings](second-readings.md).
 
-**Leads.**
+## Three fresh looks, and the fixes that followed
 
-- Jobs wait without a bound for last copies, and nobody tried a frozen disk as their target. Once they waited 17 s for a dataset that had been deleted.
-- `shorten_the_list` may drop a job that a client restarts at that moment, by a reading of the code.
-- A lone ledger host needed 153 s to start after one burst of 40,000 keys.
-- Not tried: several ranges without their homes, and log links or `--unknown` under the new recovery.
+Three models tested `e7d4e815` for most of an hour, each a part. Others then read each group of fixes and tried it.
+
+| Code | Part | Finds | What held |
+|---|---|---|---|
+| `e7d4e815` | The core | 2 hangs, and 1 seed of the simulator in 1,950 | About 230 changes and 54 fits under faults on up to 52 nodes; two records of datasets with 39 faults; 1,106 jobs in a full queue |
+| `e7d4e815` | Clients and connectors | 4 wrong answers and 2 refusals, all also in the release | About 160 random feeds against a plain count; 114 odd tensors; 121 variants of files |
+| `e7d4e815` | The operator's tools | 3 wrong totals, 1 leak, 2 refusals | Backups during refreshes, upgrades on full disks, and the replacement of every machine |
+| Fixes | Fits and limits | 3, which cost only time | About 330 Poisson fits without a false alarm or a wrong total |
+| Fixes | Riders and comparisons | 7, of which 5 were regressions | No restored token in about 600 polls |
+| Fixes | Datasets | 12, in two rounds | 28 random histories |
+| Second fixes | Riders and comparisons | 7, of which 6 were regressions | Clock changes in three zones |
+| Second fixes | Late corrections, and the rest | See [its entry](bugs/a-late-correction-lost-to-a-repeat.md) | |
+
+**The parts that infer keep breaking, and the parts that count do not.** No tester got a wrong center, a lost row or a false alarm out of the fits or the storage. Every round of fixes to three guesses brought new finds: whether rows are a copy, which column has the riders, and whether a move is one card's or a cut input's.
+
+**Leads that nobody has followed.**
+
+- A client of `94699a4e` fails at a new gateway only at the export. A filter's riders under an inherited `--absent unknown` are counted without their values.
+- A dataset that is begun again forgets which labels were taken out of its filters.
+- The tokens of an earlier release's backup may be served for a moment after its restore.
+- About 900 queued jobs showed `stalled` twice without a fault, on overloaded cores.
+- One faulted `tied` fit ended 1.3% below the clean one, and that did not repeat.
+- Not tried: tokens across an upgrade, a restore on full disks, etcd 3.5 and later, a real cap by cgroup, failures during an audit under `--memory`, and deletions through a gateway while the leader is killed.

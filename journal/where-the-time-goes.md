@@ -412,11 +412,11 @@ The fits agree to three digits. The whole took 1.04 times the processor's time, 
 
 Loads now tell riders from trips by their rows and count the busiest cards, and every Poisson fit closes on whole counts. Is the keyed schedule still exact on 512 nodes, without a false alarm, and no slower? And is the cold fit's 1.12 real? Only 64 machines have the labels and the tails that decide this.
 
-## The seventh table, at `7869fe97`
+## The seventh table, at `a804c000`
 
 Both commits' clusters ran on the same 64 machines, one idle while the other worked. The newer went first in each pair.
 
-| Seconds: the command (load, fit, export, wait) | `94699a4e` | `7869fe97` |
+| Seconds: the command (load, fit, export, wait) | `94699a4e` | `a804c000` |
 |---|---|---|
 | Adding eight weeks | 114.3 | 80.4 |
 | The refresh | 23.4 (13.4, 5.4, 2.4, 1.5) | 24.0 (15.1, 4.9, 1.1, 2.3) |
