@@ -34,6 +34,7 @@ Two runs of 180 s had 17 and 18 faults. Neither passed the earlier checker as it
 
 With those three mended, seed 11 ran on `c34cfd08` with two datasets on two cores. All rules on rows and versions held through 15 faults. It found that [a refresh could begin a deleted dataset](bugs/a-refresh-began-a-deleted-dataset.md).
 It also objected to an erasure that was still pending. That waited for the upload of a killed client, as it should, which the checker had stopped clearing away too early. After both fixes, seed 12 broke no rule in 14 faults, and all ten forgeries were caught. Nor did seed 13 with `--ext4`, in ten losses of power, dead disks and full disks.
+On `cf40d0f3`, with two datasets for 100 s each, seed 31 broke no rule in eight faults, nor did seed 32 with `--ext4` in ten.
 
 ## Tests that became looser
 

@@ -12,7 +12,9 @@
 
 If that file is not named, and new rows lose to one that took rows from it, the add asks for it or for `--allow-overlap`. I first left that out, to spare feeds that archive. But a feed that uploads names only its new files, and would never have had the fix.
 
-**What stays.** If the first file has lost rows to over 32 files, or itself comes after both others, the last row by name counts, as in a fit of the files.
+**A new tester broke both.** The correction still lost if the repeating file was read again too, since only its stored row counted as old. And the question stopped a late day in a feed that never repeats a row, since `lost_to` also names files that correct. It now comes only for a file that has lost rows to repeats alone. The two tests after the one below show these.
+
+**What stays.** If the first file is not named and has also been corrected, has lost rows to over 32 files, or itself comes after both others, the last row by name counts, as in a fit of the files.
 
 **Cost.** A late file has some earlier ones read again. That was not timed. If they are gone, a late file whose rows were corrected meanwhile can be asked about.
 

@@ -242,3 +242,17 @@ def test_a_late_correction_beats_a_later_repeat_where_nothing_reverts(add, tmp_p
                 add(path)
         voids = add(tmp_path, reverts=False)
     assert voids == add(write(tmp_path / "4.csv", taps(0)[:30])) == 50
+
+
+def test_so_it_does_if_the_repeating_file_is_read_again(add, dataset, tmp_path):
+    write(tmp_path / "0.csv", taps(0))
+    write(tmp_path / "2.csv", taps(0)[:80] + taps(-1, 1) + taps(2))
+    add(tmp_path, reverts=False, drop_before=day(0))
+    write(tmp_path / "1.csv", CORRECTIONS)
+    assert add(tmp_path) == 50
+
+
+def test_a_late_day_needs_no_word_where_files_only_correct(add, tmp_path):
+    add(write(tmp_path / "0.csv", taps(0)), reverts=False)
+    add(write(tmp_path / "2.csv", taps(2) + CORRECTIONS + voided(taps(1)[:10])))
+    assert add(write(tmp_path / "1.csv", taps(1))) == 60

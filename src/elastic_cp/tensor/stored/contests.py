@@ -333,9 +333,11 @@ class Contest:
         is_old = field.is_new & has_lost & ~field.equals(field.stored)
         is_unnoted = is_fresh | field.is_new & np.isin(field.files, self._refilled)
         is_old |= is_unnoted & (hashes != 0) & (field.run[firsts[kinds]] < field.run)
-        # So is a stored row that only repeats one which a late file corrects.
+        # So is a stored row that only repeats one which a late file corrects, also if it is read again.
         corrects = is_fresh & ~is_old & ~field.equals(field.stored)
-        is_old |= ~field.is_new & (hashes != 0) & (firsts[kinds] < field.last_of(corrects))
+        is_old |= (
+            ~is_fresh & field.equals(field.stored) & (hashes != 0) & (firsts[kinds] < field.last_of(corrects))
+        )
         winner = field.last_of(~is_old)
         # A key that was stored before its week was unloaded must come back.
         return np.where(winner < 0, field.last_of(~is_fresh), winner)

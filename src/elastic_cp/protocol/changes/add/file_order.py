@@ -229,7 +229,7 @@ def _refuse_late_corrections(files: Sequence[Added], stored: int, outcome: Outco
     """Where nothing reverts, a late row must not lose to the mere repeat of an earlier one."""
     for late, winner, rows in (own for own in outcome.corrected if own[1] < stored <= own[0]):
         for at in sorted(repeated_across(files, {*range(stored)} - read, [files[late].place])):
-            if winner in winners(files, at, by_column=False):
+            if not files[at].is_corrected and winner in winners(files, at, by_column=False):
                 raise InputError(
                     f"{rows:,} rows of {files[late].path} would lose to {files[winner].name(winner)}, which "
                     f"may only repeat {files[at].name(at)}. Nothing was added. Name that file in this add "
