@@ -113,3 +113,7 @@ A model that wrote none of these changes read each against the test before it. W
 | `cli/test_emptied_dates.py` | One week with a dark day and no mode of weekdays is refused, with the mode to add. That is [a decision](fitting-only-what-is-right.md). |
 | `tensor/test_period.py` | A named date with 3% of the usual rows is refused until it is closed. The same file tests that. |
 | `client/test_track.py`, a cold fit among warm ones | With the old counts, a component whose 100 taps move wholly to other stations is not called drifted. With 1,000 it is. We did not find why. |
+
+### Two earlier cases that were adapted
+
+Both need another reading. Case analyst-11 now gives `--dated-by service_date`, for which the fit asks, and lists no anomaly. Case pages-9 takes the middle of the predictive interval for the figure that it replaced, with the same bound of 0.02: 0.089 against a true 0.094. Case analyst-13 still does not stage, since its hours are plain numbers without a weekday.
