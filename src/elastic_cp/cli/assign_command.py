@@ -47,7 +47,7 @@ def assign(
     if mode is None:
         mode = mode_to_assign(result)
         say(f"assigning the labels of {mode} (--mode chooses another)")
-    connecting = showing_stalls(cluster) if cluster and inputs else contextlib.nullcontext()
+    connecting = showing_stalls(cluster) if cluster and inputs else contextlib.nullcontext(cluster)
     with (
         connecting as connected,
         watching(cluster) as on_status,
