@@ -12,7 +12,7 @@
 
 **What stays.** The leader learns of such a dataset from the nodes' first sweep, so an add in the cluster's first seconds may pass. A new disk has no receipts.
 
-A new tester then showed the case that I had left: a name that was deleted at the backup, or whose first add had been refused, keeps its folder, which the ledger knows. Its first add is now refused, until it says `--yes`, if the folder has receipts of a later version and another salt.
+A new tester then showed the case that I had left: a name that was deleted at the backup, or whose first add had been refused, keeps its folder, which the ledger knows. Its first add is now refused, until it says `--yes`, if the folder has receipts of a later version and another salt. The `--yes` of a refresh does not count, since that would fit at once.
 
 **Cost.** After a change of leader, a dataset's running fits wait for the same glance at the disks as new ones. That was not timed.
 

@@ -173,6 +173,9 @@ def test_a_dataset_that_began_after_the_backup_is_not_begun_again_unasked(tmp_pa
             if was_deleted:
                 with pytest.raises(InputError, match="has lost its erasures"):
                     cluster.dataset("taps").add(list(feed.files), **feed.options)
+                with pytest.raises(InputError, match="has lost its erasures"):
+                    words = feed.options | {"until": "2025-03-09", "rank": 1, "yes": True}
+                    cluster.refresh("taps", list(feed.files), 1, tmp_path / "out", **words)
                 assert cluster.dataset("taps").add(list(feed.files), yes=True, **feed.options).rows
                 return
             eventually(lambda: "nodes hold files of dataset" in " ".join(cluster.overview()[1]))

@@ -33,7 +33,8 @@ async def require_none(view: View, dataset: DatasetRecord) -> None:
 
 async def require_no_lost_erasures(view: View, name: str, earlier: DatasetRecord | None) -> None:
     """Before a dataset begins. One that began after the backup has lost its salt, and perhaps its name."""
-    if earlier and not (view.spec.change and view.spec.change.yes):
+    spec = view.writer.record.spec  # A refresh has no change of its own. It would fit before any erasure.
+    if earlier and not (spec and spec.change and spec.change.yes):
         listings = await saved_records.list_disks(view.down, view.cluster.members, earlier.id)
         salt = earlier.erased_in and receipts.Stem.of(earlier).salt
         stems = receipts.by_stem(receipts.names_in(earlier, listings))
