@@ -28,7 +28,7 @@ On a dataset of 20 million rows and two nodes, a fit without its riders spent 7 
 | Riders are the labels that are seen on two days | A nightly add sees one day. |
 | The long column, if its labels have four rows each on average; else ask | Chosen. The writer of tiles knows both numbers exactly, so it costs nothing. |
 
-So `--riders` decides, then a name in the singular, and then the long column if it recurs. An add notes its finding in the dataset's schema, where a later `--riders` replaces it. The lists of trips and accounts are gone. A first add of one day, or an upgraded dataset before its next add, may be asked for the word. What stays: if a recurring column such as gates has more labels than unnamed riders, it is taken for them until the operator says otherwise.
+So `--riders` decides, then a name in the singular ([`uid` only if it has no rival](bugs/what-new-testers-found-in-the-gateways-fixes.md#the-name-uid)), and then the long column if it recurs. An add notes its finding in the dataset's schema, where a later `--riders` replaces it. The lists of trips and accounts are gone. A first add of one day, or an upgraded dataset before its next add, may be asked for the word. What stays: if a recurring column such as gates has more labels than unnamed riders, it is taken for them until the operator says otherwise.
 
 **Answers come from the whole result.** `score`, `changes`, `anomalies` and `assign` of a dataset read the whole result, and `withholding.shown_answer` then takes out what the copy lacks. The caller's own files still meet the copy, since with them every option and message is open.
 

@@ -34,3 +34,19 @@ A model-run test of `--riders` and of that day's other fixes found these. The te
 | An analyst's `anomalies` listed one busy card's taps, which the keys leave out. | The gateway refused the program's own query of that card, and the refusal passed for "no card matters". | That query is not judged. Its sums only take anomalies out. |
 | `erase` left `800023taps.csv` and `cardAB800024.csv`. | Only a number at a word's end counted. | Any number of five digits does, with up to four letters on each side. |
 | An idle gateway refused the first call after `token confirm`. | It went by a list of up to 3.5 s before. | It reads again before it refuses, as for a new token. |
+
+## The name uid
+
+A model-run test of 753e0978 found these. That commit had doubted every name but `card` and `rider`, though only in the long column. The doubt belongs to one name, `uid`, wherever it stands. The tests are in `test_counted_riders.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An analyst got one rider's week from `tap_id,uid,user_id`, and from a stored `uid` whose files had `card`. | A `uid` was believed if it was not the long column, or was the only stored id. | Its name tells only if no other column, stored or not, could be the riders'. Otherwise it must be the long column and recur. `card_uid` is a card. |
+| A fit that `--riders account` had freed showed a station of one rider. | With no riders in its layout, the count of each station's went by the name `uid`. | A dataset's fit never goes by the name. A fit of files still does, since none is freed later. |
+| The release's `user_id,vehicle,station,time` was withheld after the upgrade. | A long `user_id` had to recur, and the release had noted no such finding. | The name is enough again. |
+
+**What it costs.** An upgraded dataset whose riders are called `uid`, beside another column that could be theirs, is withheld until `--riders` or an add in which they recur.
+
+**Open.** A freed fit shows no stations, since its export does not get the later word. `test_a_freed_fit_shows_its_busy_stations` is expected to fail. The tester also saw `changes` of a freed fit find no earlier week, which was not looked into. A new fit has the word from its start.
+
+**A wrong guess.** The analysts' tutorial failed at the same time, at `assign --summary`, and the rule on riders was blamed. The cause was 9ba03a57, whose command dropped `--cluster` when there was no input. The full CI found it, with `test_the_analysts_tutorial`.

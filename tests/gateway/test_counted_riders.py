@@ -154,6 +154,43 @@ def test_a_row_id_that_is_called_uid_beats_neither_a_card_nor_the_operators_word
         elastic_cp.fit("dataset:uids-alone", 1, cluster=on, **LONE)
 
 
+@pytest.mark.parametrize("ids", ["tap_id uid user_id", "uid"])
+def test_a_trips_uid_is_no_rider_wherever_theirs_are(site, ids):
+    rows, name = with_trips("user_id", "uid", 2), f"uid-among-{len(ids.split())}"
+    rows = rows.append_column("tap_id", [[f"X{at}" for at in range(len(rows))]])
+    modes = [*ids.split(), "station", "tapped_at"]
+    site.cluster.dataset(name).add(rows, modes=modes, no_key=True, equal_rows_are_usual=True)
+    with pytest.raises(Forbidden, match="fewer than 50 riders" if "user_id" in ids else "not counted"):
+        elastic_cp.fit(f"dataset:{name}", 1, cluster=site.of("analyst"), **LONE)
+
+
+@pytest.mark.parametrize("column", ["user_id", "card_uid"])
+def test_named_riders_need_no_finding_of_an_add(site, column):
+    """An earlier release noted none, and nor does an add of one row for each rider."""
+    rows = with_trips("card", column, 1).drop_columns("card")
+    site.cluster.dataset(name := column.replace("_", "-")).add(rows, modes=rows.column_names, no_key=True)
+    elastic_cp.fit(f"dataset:{name}", 1, cluster=site.of("analyst"), **ALL)
+
+
+def freed(site, name, modes, out):
+    rows, dataset = with_trips("account", "uid", 1), site.cluster.dataset(name)
+    dataset.add(rows, modes=rows.column_names, no_key=True)
+    (job := site.cluster.submit(dataset, 1, modes=modes)).wait()
+    dataset.add(rows, riders="account")
+    return site.of("analyst").job(job.id).export(out)
+
+
+def test_a_freed_fit_does_not_count_a_stations_trips_as_its_riders(site, tmp_path):
+    result = freed(site, "freed", ["uid", "account", "station", "tapped_at:hour"], tmp_path / "out")
+    assert LONELY_STATION.encode() not in text_under(result.path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what-new-testers-found-in-the-gateways-fixes")
+def test_a_freed_fit_shows_its_busy_stations(site, tmp_path):
+    result = freed(site, "freed-busy", ["account", "station", "tapped_at:hour"], tmp_path / "out")
+    assert "station" in result.exported_modes
+
+
 def test_the_operators_word_also_holds_for_earlier_fits_with_that_mode(site, tmp_path):
     rows, dataset, on = with_trips("account", "trip_id", 1), site.cluster.dataset("told"), site.of("analyst")
     dataset.add(rows, modes=rows.column_names, no_key=True)

@@ -28,7 +28,7 @@ async def with_label_facts(
     layout, names = record.layout, summary.modes
     assert layout is not None
     has_riders = names[summary.slice_mode] in (
-        [summary.riders] if headcount.riders_of(layout) else summary.rider_modes
+        [summary.riders] if layout.dataset or headcount.riders_of(layout) else summary.rider_modes
     )
     counted, short = layout.common_labels if has_riders else {}, _with_unused_rows(layout)
     folding = await asyncio.to_thread(folding_of, summary)

@@ -3,6 +3,7 @@
 Rules:
 - It is the one that `--riders` names, or else one that is called so, as `card_id` is.
 - Otherwise it is the long column, if its labels recur. Those of trips do not, and one rider makes many.
+- A `uid` may be a trip's, so its name tells only where no other column could be theirs.
 - Places and times are no riders, and nor is what a lookup or a pair makes of other columns.
 """
 
@@ -19,7 +20,8 @@ from elastic_cp.tensor.source import Mode, Schema
 RIDERS = "card rider"
 ROWS_A_RIDER = 4
 """On average, of labels that recur. A trip has a row or two for each leg."""
-_NAMES = f"{RIDERS} passenger customer user uid person"
+_PEOPLE = f"{RIDERS} passenger customer user person"
+_NAMES = f"{_PEOPLE} uid"
 _ID = re.compile(r"[\W_]?(hash(ed)?|token|serial|digest|sha\d*|ref(erence)?)$", re.IGNORECASE)
 
 
@@ -30,7 +32,9 @@ def are_riders(column: str) -> bool:
 
 def names_a_rider(column: str, names: str = _NAMES) -> bool:
     """A plural may as well count them. In the names of unfitted columns, `cardID` has become one word."""
-    return any(subject(own) in names.split() for own in (_ID.sub("", column), column.removesuffix("id")))
+    return any(
+        subject(own) in names.split() for own in (_ID.sub("", column), re.sub("(?i)u?id$", "", column))
+    )
 
 
 def may_be_riders(column: str) -> bool:
@@ -48,16 +52,19 @@ def riders_among(schema: Schema, long_mode: int, *, recur: bool = False) -> Mode
     modes, long = candidates(schema), schema.modes[long_mode]
     if schema.riders:
         return next((own for own in modes if own.source.lower() == schema.riders.lower()), None)
-    named = [own for own in (long, *modes) if own in modes and names_a_rider(own.source)]
-    may_be_trips = not recur and len(modes) > 1  # A row's id may be called `uid`.
-    named = [own for own in named if own != long or not may_be_trips or names_a_rider(own.source, RIDERS)]
-    if named:
+    if named := [own for own in (long, *modes) if own in modes and names_a_rider(own.source, _PEOPLE)]:
         return min(named, key=lambda own: not names_a_rider(own.source, RIDERS))
-    if any(map(names_a_rider, (*schema.unstored, *schema.others, *(own.source for own in schema.filters)))):
+    if long not in modes and len(modes) != 1:
         return None
-    if long in modes:
-        return long if recur else None
-    return modes[0] if len(modes) == 1 else None
+    likely = long if long in modes else modes[0]
+    read = (own.source for own in (*modes, *schema.filters) if not own.time_part)
+    rivals = [
+        own for own in (*schema.unstored, *schema.others, *read) if own.lower() != likely.source.lower()
+    ]
+    if any(map(names_a_rider, rivals)):
+        return None
+    is_sole_id = names_a_rider(likely.source) and not any(map(may_be_riders, rivals))
+    return likely if recur or likely != long or is_sole_id else None
 
 
 def as_said(schema: Schema, column: str | None) -> Schema:
