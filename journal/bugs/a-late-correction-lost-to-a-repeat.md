@@ -10,12 +10,12 @@
 
 **Rejected.** Letting an equal row stay with its first file needs no reading. But it does nothing for rows that are stored already, or that came before the word was said. And an edit of the repeating file would no longer be noticed after an erasure.
 
-If that file is not named, and new rows lose to one that took rows from it, the add asks for it or for `--allow-overlap`. I first left that out, to spare feeds that archive. But a feed that uploads names only its new files, and would never have had the fix.
+**A new tester** found that the correction still lost if the repeating file was read again too, since only its stored row counted as old. That is mended.
 
-**A new tester broke both.** The correction still lost if the repeating file was read again too, since only its stored row counted as old. And the question stopped a late day in a feed that never repeats a row, since `lost_to` also names files that correct. It now comes only for a file that has lost rows to repeats alone. The two tests after the one below show these.
+**Tried and undone.** Where the first file is not named, the add asked for it. But `lost_to` is by file, and also names files that correct, so that stopped a late day of an ordinary feed. Asking only about files that were never corrected was silenced by one corrected tap, and still stopped a feed with one repeated tap. Only a record for each row could tell.
 
-**What stays.** If the first file is not named and has also been corrected, has lost rows to over 32 files, or itself comes after both others, the last row by name counts, as in a fit of the files.
+**Still open.** If the first file is not named in that add, has lost rows to over 32 files, or itself comes after both others, the last row by name counts, as in a fit of the files. `tests/cli/test_open_repeats.py` has the first and the last as expected failures.
 
-**Cost.** A late file has some earlier ones read again. That was not timed. If they are gone, a late file whose rows were corrected meanwhile can be asked about.
+**Cost.** A late file has some earlier ones read again. That was not timed.
 
 **Test.** `test_a_late_correction_beats_a_later_repeat_where_nothing_reverts` in `tests/cli/test_dataset_order.py`. The plain account in `tests/tensor/test_contests.py` has the new rule too.

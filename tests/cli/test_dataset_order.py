@@ -236,10 +236,7 @@ def test_an_unloaded_week_is_back_with_its_rows(dataset, tmp_path, way):
 def test_a_late_correction_beats_a_later_repeat_where_nothing_reverts(add, tmp_path, late):
     files = {"0": taps(0), "1": CORRECTIONS, "2": taps(0)[:80] + taps(2), "3": taps(0)[:20] + taps(3)}
     for name in sorted(files, key=late.__contains__):
-        path = write(tmp_path / f"{name}.csv", files[name])
-        if name == "1":
-            with pytest.raises(InputError, match=r"may only repeat .*0\.csv"):
-                add(path)
+        write(tmp_path / f"{name}.csv", files[name])
         voids = add(tmp_path, reverts=False)
     assert voids == add(write(tmp_path / "4.csv", taps(0)[:30])) == 50
 

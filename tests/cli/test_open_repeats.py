@@ -58,3 +58,11 @@ def test_a_second_correction_into_a_dropped_day_is_not_taken_for_an_edit(add, da
     write(path, changed(rows[:50], time=lambda own: own.replace(day=day(0).day)) + rows[50:])
     with suppress(InputError):
         assert add(tmp_path) == 0
+
+
+def test_a_late_correction_beats_its_repeat_though_the_first_file_is_not_named(add, tmp_path):
+    write(tmp_path / "0.csv", taps(0))
+    write(tmp_path / "2.csv", taps(0)[:50])
+    add(tmp_path, reverts=False)
+    with suppress(InputError):
+        assert add(write(tmp_path / "1.csv", voided(taps(0)[:50]))) == 50

@@ -225,18 +225,6 @@ def _refuse_unread_copies(
                 )
 
 
-def _refuse_late_corrections(files: Sequence[Added], stored: int, outcome: Outcome, read: Set[int]) -> None:
-    """Where nothing reverts, a late row must not lose to the mere repeat of an earlier one."""
-    for late, winner, rows in (own for own in outcome.corrected if own[1] < stored <= own[0]):
-        for at in sorted(repeated_across(files, {*range(stored)} - read, [files[late].place])):
-            if not files[at].is_corrected and winner in winners(files, at, by_column=False):
-                raise InputError(
-                    f"{rows:,} rows of {files[late].path} would lose to {files[winner].name(winner)}, which "
-                    f"may only repeat {files[at].name(at)}. Nothing was added. Name that file in this add "
-                    "too; or say --allow-overlap if the later name's rows count"
-                )
-
-
 async def refuse_doubts(
     view: View, dataset: DatasetRecord, inputs: Inputs, files: Sequence[Added], stored: int, outcome: Outcome
 ) -> None:
@@ -252,8 +240,6 @@ async def refuse_doubts(
         return
     if not options.order_column:
         await compute(lambda: _refuse_unread_copies(files, stored, outcome, read))
-    if dataset.reverts is False and not options.order_column:
-        await compute(lambda: _refuse_late_corrections(files, stored, outcome, read))
     if doubted := _doubted(files, outcome):
         raise _question_of_days(files, doubted, dataset.unhashed_before)
     for at, rows in sorted(outcome.reverted, key=lambda own: -own[1]):
