@@ -10,7 +10,7 @@
 
 **Rejected.** Refusing the refill itself would forbid one in several adds. Marking the weeks as unloaded would store their kept days again, if the drop ended within a week.
 
-**My first fix went by the weeks in which a file had stored rows.** A new tester showed both ends of that. Files whose rows were dropped as they came were not waited for (2,100 of 2,800 taps), and after a drop within a week, the files of its kept days were. Each file now also notes the weeks in which it lost rows in those two ways. `just_the_files` in the same test file shows it.
+**My first fix went by the weeks in which a file had stored rows.** A new tester showed both ends of that. Files whose rows were dropped as they came were not waited for (2,100 of 2,800 taps), and after a drop within a week, the files of its kept days were. Each file now also notes the weeks in which an add dropped its rows, and the record lists those that a drop within a week has cut. At first the notes had those too. But then a drop replaced the notes, and a ledger that had gone back past it could unload no week, as `tests/simulation/test_partial_restores.py` showed. `just_the_files` in the same test file shows it.
 
 **What stays.** An earlier release noted neither, so after its drop within a week, all of that week's stored files are waited for. A refill from within a week also waits for the files of its earlier days.
 

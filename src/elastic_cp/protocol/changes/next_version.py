@@ -167,6 +167,7 @@ def _plan(intent: Intent, columns: Schema, grid: Grid, before: date | None) -> t
 async def _record(intent: Intent, written: _Written) -> DatasetRecord:
     """That of the next version, but for its notes and its lists."""
     view, dataset, kept, erases = intent.view, intent.dataset, intent.kept, intent.change.erases
+    count = len(intent.notes.added) + len(written.added)
     columns, plan, read = written.columns, written.plan, written.reply.unsent.seen
     seen = dataset.seen | Seen(numerals=read.numerals) | _former_integers(dataset.schema, columns)
     if (
@@ -193,6 +194,7 @@ async def _record(intent: Intent, written: _Written) -> DatasetRecord:
         salt=plan.salt,
         rows_by_day=write_steps.rows_by_day(kept, plan, written.reply),
         before=written.before,
+        cut_files=files_read_again.cut_files(kept, written.before, written.counts.cut_weeks, count),
         erased_in=dataset.version + 1 if erases else dataset.erased_in,
         erased_at_turn=view.writer.record.turn if erases else dataset.erased_at_turn,
         erased_by=view.epoch.job if erases else dataset.erased_by,
@@ -223,8 +225,7 @@ def _notes(intent: Intent, written: _Written, outcome: Outcome) -> Notes:
     if intent.inputs:
         notes = replace(file_order.noted(notes, outcome, counts.rows_by_day), has_all_facts=True)
     added = files_read_again.with_weeks(files, counts.weeks_of_files)
-    added = files_read_again.with_cuts(added, counts.cut_weeks, intent.kept, written.plan.first_day)
-    return replace(notes, added=added)
+    return replace(notes, added=files_read_again.with_cuts(added, counts.cut_weeks if intent.inputs else ()))
 
 
 def _counted(intent: Intent, written: _Written, new: DatasetRecord, begun: Changed) -> Changed:

@@ -53,7 +53,7 @@ class Added(msgspec.Struct, frozen=True, array_like=True):
     followers: tuple[int, ...] = ()
     """If an erasure has hidden its name: some files that are known to sort after it."""
     cut_weeks: tuple[int, ...] = ()
-    """Those in which it lost rows as they came, or to a drop that ended within the week."""
+    """Those in which it lost rows to the drop of an add."""
 
     @property
     def path(self) -> str:

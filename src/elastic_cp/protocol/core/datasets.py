@@ -254,6 +254,8 @@ class DatasetRecord(msgspec.Struct, frozen=True, kw_only=True):
     """None until this release has changed it. Read `unstored`."""
     before: date | None = None
     """Earlier days are dropped."""
+    cut_files: tuple[int, ...] | None = None
+    """The added files that may have lost stored rows of that day's week. None if any may have."""
     dropped_from: int = 0
     """Rows were dropped only from the first so many of the added files."""
     unloaded: dict[int, tuple[int, ...]] = {}

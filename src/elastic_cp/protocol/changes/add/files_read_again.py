@@ -61,13 +61,15 @@ def undropped(dataset: DatasetRecord, notes: Notes, first: date | None) -> tuple
             last = sunday_of(max(own.weeks or [0])) if any(own.weeks or ()) else end
             added[at] = replace(own, undated_day=min(last, end - 1))
     unread = defaultdict[int, tuple[int, ...]](tuple)
-    is_noted = any(week_of(end) in own.cut_weeks for own in added)  # Earlier releases noted no cuts.
     for at, own in enumerate(added):
-        for week in {*own.cut_weeks, *(week for week in own.weeks or () if week <= week_of(end) - is_noted)}:
+        is_whole = dataset.cut_files is not None and at not in dataset.cut_files
+        for week in {*own.cut_weeks, *(week for week in own.weeks or () if week <= week_of(end) - is_whole)}:
             if week_of(day_of(first)) <= week <= week_of(end - 1):
                 unread[week] += (at,)
     unread |= {week: tuple(sorted({*own, *unread[week]})) for week, own in dataset.unrefilled.items()}
-    return replace(dataset, before=first, unrefilled=dict(unread)), replace(notes, added=tuple(added))
+    return replace(dataset, before=first, cut_files=None, unrefilled=dict(unread)), replace(
+        notes, added=tuple(added)
+    )
 
 
 def unguarded(notes: Notes, old: DatasetRecord, new: DatasetRecord) -> Notes:
@@ -174,20 +176,25 @@ def with_weeks(files: Sequence[Added], written: Collection[tuple[int, int]]) -> 
     return tuple(noted)
 
 
-def with_cuts(
-    files: Sequence[Added], cut: Collection[tuple[int, int]], dataset: DatasetRecord, first_day: int | None
-) -> tuple[Added, ...]:
-    """`cut` is as in the counts. The dataset's tiles that end before the first day have gone unread."""
-    noted, week = list(files), int(week_of(first_day or 0))
-    gone = (
-        own
-        for own in dataset.tile_files
-        if own.last_day < (first_day or 0) and week_of(own.first_day) == week
-    )
-    between = set[int]().union(*(range(len(files))[slice(*own.inputs)] for own in gone))
-    for at, own in (*cut, *((at, week) for at in between if week in (files[at].weeks or ()))):
-        noted[at] = replace(noted[at], cut_weeks=tuple(sorted({*noted[at].cut_weeks, own})))
+def with_cuts(files: Sequence[Added], cut: Collection[tuple[int, int]]) -> tuple[Added, ...]:
+    """`cut` is as in the counts."""
+    noted = list(files)
+    for at, week in cut:
+        noted[at] = replace(noted[at], cut_weeks=tuple(sorted({*noted[at].cut_weeks, week})))
     return tuple(noted)
+
+
+def cut_files(
+    dataset: DatasetRecord, before: date | None, cut: Collection[tuple[int, int]], count: int
+) -> tuple[int, ...] | None:
+    """After a change that keeps the days from `before`, of so many files. Earlier tiles have gone unread."""
+    if before is None or before == dataset.before:
+        return dataset.cut_files
+    week = week_of(first := day_of(before))
+    earlier = dataset.cut_files if dataset.before and week_of(day_of(dataset.before)) == week else ()
+    gone = (own for own in dataset.tile_files if own.last_day < first and week_of(own.first_day) == week)
+    files = {at for at, own in cut if own == week}.union(*(range(count)[slice(*own.inputs)] for own in gone))
+    return None if earlier is None or not count else tuple(sorted(files.union(earlier)))
 
 
 def weeks_to_store(
