@@ -68,7 +68,7 @@ Three models tested `e7d4e815` for most of an hour, each a part. Others then rea
 | Fixes | Riders and comparisons | 7, of which 5 were regressions | No restored token in about 600 polls |
 | Fixes | Datasets | 12, in two rounds | 28 random histories |
 | Second fixes | Riders and comparisons | 7, of which 6 were regressions | Clock changes in three zones |
-| Second fixes | Late corrections, and the rest | See [its entry](bugs/a-late-correction-lost-to-a-repeat.md) | |
+| Second fixes | Late corrections, and the rest | 5, which [undid a new question](bugs/a-late-correction-lost-to-a-repeat.md) | Eleven restores, but for one find; `verify` with late refunds; uploads beside a hung disk |
 
 **The parts that infer keep breaking, and the parts that count do not.** No tester got a wrong center, a lost row or a false alarm out of the fits or the storage. Every round of fixes to three guesses brought new finds: whether rows are a copy, which column has the riders, and whether a move is one card's or a cut input's.
 
