@@ -22,6 +22,8 @@ Cases: those that [the earlier fixes](the-fixes-of-comparisons-left-out-too-much
 
 **What failed.** A model-run test of d5f79e7e found that two of these fixes hid real changes. The scale was at first allowed to be anything between the weekdays' own, which is 0 for an absent one, so Monday to Friday hid a fall of 80% (v2-5). And a closure on a named week's last evening passed for a cut input (v2-6). It also found that `anomalies` did not say what a slight outage keeps it from listing, which it now does. Such an outage of one station still excuses its whole weight in every fare, since nothing tells that station's part.
 
+The fix of v2-6 left an exception for a named end's last night, which files of calendar days lack. With night service it reached back to the last tap, so a closure from 17:00 was still hidden (v4-5). It now covers only the hours after midnight. `anomalies` also left cut hours out in silence if they were wholly empty, since its note went by their share of the input. It now names them.
+
 We first meant to leave the cut hour out of every table, as an outage is. A quiet last hour would then have changed totals by chance, in about one period in a hundred by our estimate.
 
 **Cost.** A fit without dates or named ends counts its whole list of outages as one week's, so a long list ends its comparisons until the period is named. The files of sums have a new entry, `dimmed`, with a default.

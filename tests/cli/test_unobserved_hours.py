@@ -113,6 +113,23 @@ def test_a_closure_at_a_named_end_is_listed(cluster, closed, hour):
     assert str(hour) in listed(changes(earlier, taps, by="hour-of-week", cluster=cluster, **period(7)))
 
 
+def test_a_closure_from_a_named_ends_evening_through_its_night_is_listed_until_midnight(cluster):
+    taps = all_day(3)[lambda own: ~own.time.between(at(13, 20), at(14, 4))]
+    earlier = fit(taps, 1, modes=MODES, day_starts="04:00", cluster=cluster, **period(0))
+    evening = set(range(164, 168))
+    table = changes(earlier, taps, by="hour-of-week", cluster=cluster, **period(7))
+    assert evening <= set(map(int, listed(table)))
+    with pytest.warns(UserWarning, match="nothing on Sunday after 20:00"):
+        anomalies(earlier, taps, ["hour-of-week"], **period(7))
+
+
+def test_anomalies_names_a_last_night_that_it_does_not_judge(cluster):
+    taps = all_day(3)[lambda own: ~own.time.between(at(14, 2), at(14, 4))]
+    earlier = fit(taps, 1, modes=MODES, day_starts="04:00", cluster=cluster, **period(0))
+    with pytest.warns(UserWarning, match="cut short Sunday's hours.* 2, 3"):
+        anomalies(earlier, taps, ["hour-of-week"], **period(7))
+
+
 @pytest.mark.parametrize("is_stored", [False, True])
 @pytest.mark.parametrize("is_whole", [False, True])
 def test_one_week_is_not_held_against_four_where_only_one_end_is_named(cluster, is_stored, is_whole):

@@ -366,6 +366,31 @@ def test_a_card_that_is_always_busy_hides_no_concert_and_no_holiday(cluster):
     assert {tuple(own.labels.values()) for own in found} == {("Stop 04", 0), (None, 4)}
 
 
+@pytest.mark.parametrize(("is_steady", "day"), [(True, 2), (True, 5), (False, 2)])
+def test_a_card_that_is_busy_at_weekends_hides_no_concert(cluster, is_steady, day):
+    before, after = (
+        pd.concat([own, own[own.time.dt.day_of_week > 4][:3000].assign(card="X", station="Stop 04")])
+        for own in map(week, (0, 1))
+    )
+    concert = week(1, seed=1).assign(station="Stop 04").loc[lambda own: own.time.dt.day_of_week == day][:900]
+    earlier = fit(before if is_steady else week(0), 1, modes=MODES, cluster=cluster)
+    found = anomalies(earlier, pd.concat([after, concert]), ["station", "weekday"])
+    assert [tuple(own.labels.values()) for own in found] == [("Stop 04", day)]
+
+
+def test_a_move_that_is_put_down_to_one_card_is_named(cluster):
+    earlier = fit(week(0), 1, modes=MODES, cluster=cluster)
+    with pytest.warns(UserWarning, match="one very busy card.*Stop 04"):
+        assert not anomalies(earlier, with_a_busy_card(week(1)), ["station"])
+
+
+@pytest.mark.xfail(strict=True, reason="a fit keeps only the busiest card's count at each label")
+def test_a_second_busy_card_is_no_anomaly(cluster):
+    earlier = fit(with_a_busy_card(week(0)), 1, modes=MODES, cluster=cluster)
+    second = week(1)[:3000].assign(card="Y", station="Stop 04")
+    assert not anomalies(earlier, pd.concat([with_a_busy_card(week(1)), second]), ["station"])
+
+
 @pytest.mark.parametrize("is_stored", [False, True])
 def test_a_crowd_is_an_anomaly_beside_a_busy_card_and_one_for_cash_fares(cluster, is_stored):
     crowd = week(1, seed=1)[:3000].assign(station="Stop 05")
@@ -389,6 +414,13 @@ def test_a_renamed_station_is_no_new_pattern(cluster, first_day, is_a_window):
     summary = (result if is_a_window else fit(taps, warm_start=result, cluster=cluster, **period(7))).summary
     assert not (summary.unexplained or summary.changed_components)
     assert [own.change for own in summary.changes] == pytest.approx([0] * 3, abs=0.04)
+
+
+def test_an_outage_of_all_stations_undoes_no_new_name(cluster):
+    taps, outage = weeks(2, cards=1500), {"start": at(2, 10), "end": at(2, 12)}
+    taps.loc[(taps.station == "Stop 00") & (taps.time >= at(7)), "station"] = "Quay"
+    summary = fit(taps, 3, modes=MODES, unknown=[outage], cluster=cluster).summary
+    assert summary.changes and not (summary.unexplained or summary.changed_components)
 
 
 @pytest.mark.parametrize("periods", [[(0, 14)], [(0, 7), (7, 7)]])

@@ -198,6 +198,13 @@ def _uncut(now: Period, before: Period, options: InputOptions, fitted: InputOpti
             ):
                 hours = cut_short(days[day], usual[day % DAYS_A_WEEK], first_hour, step, is_named=bool(end))
                 found[0, day % DAYS_A_WEEK, hours] = 0
+                if hours:
+                    when = f"{DAY_NAMES[day % DAYS_A_WEEK]}'s hours {', '.join(map(str, hours[::step]))}"
+                    warn(
+                        f"an end of an input may have cut short {when}, so they are not judged",
+                        CellsLeftOut,
+                        4,
+                    )
     return found
 
 

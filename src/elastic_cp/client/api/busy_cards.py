@@ -1,22 +1,24 @@
 """Takes out the anomalies that one very busy card can have made by coming or going.
 
 The earlier periods' busiest cards were counted by their fits. The input's are counted only where a move that
-one could make is listed. A card that is as busy on both sides has made nothing.
+one could make is listed. A card that is as busy on both sides has made nothing. A note names what is taken
+out, since riders may have moved as the card did.
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
-from elastic_cp.client.anomalies.findings import Anomaly
+from elastic_cp.client.anomalies.findings import Anomaly, CellsLeftOut
 from elastic_cp.client.anomalies.listed_cells import LEAST_DAY_SCORE
 from elastic_cp.client.anomalies.question import WEEKDAY
 from elastic_cp.client.changes.verdict import CLOSED, MOST_OF_A_CARD
 from elastic_cp.client.groups import Grouping
+from elastic_cp.client.notes import warn
 from elastic_cp.client.results.folder import ResultFolder
 from elastic_cp.client.results.label_tables import texts_of
 from elastic_cp.client.results.layout import OWN
-from elastic_cp.client.results.modes import time_of
+from elastic_cp.client.results.modes import numbering_of, time_of
 from elastic_cp.errors import Forbidden, InputError
 from elastic_cp.tensor.days.calendar import DAYS_A_WEEK
 from elastic_cp.tensor.margins import Margin
@@ -65,7 +67,7 @@ def beyond_one_card(
         share = (days / len(each.summary.dates) if days and each.summary.dates else 1) / len(results)
         if sums := each.sums(OWN):
             before = merged(before, sums.busiest, lambda known, own, share=share: known + share * own)  # type: ignore[misc]
-    now: list[Busiest] = [{}, {}]
+    now: list[Busiest] = [{}]
     if due := [
         cells
         for at, cells in doubted.items()
@@ -76,15 +78,26 @@ def beyond_one_card(
         except InputError:  # Too many cards use those labels to be counted.
             return list(found)
 
+    weekday = numbering_of(result, WEEKDAY).label
+
     def stands(own: Anomaly, cells: Cells) -> bool:
         gap, had, has = abs(own.observed - own.expected), _most(before, cells), _most(now[0], cells)
         card = has - had if own.observed > own.expected else had - has
         if sum(label is not None for label in own.labels.values()) > len(cells):  # It is of one day.
-            rise = _most(now[1], cells) - had / DAYS_A_WEEK
-            card = rise if own.observed > own.expected else card * PEAK / DAYS_A_WEEK
+            by_day = {weekday(day, "weekday"): _most(cards, cells) for day, cards in enumerate(now[1:])}
+            then = by_day.get(own.labels.get(WEEKDAY), max(by_day.values(), default=has))  # type: ignore[arg-type]
+            card = min(card, then if own.observed > own.expected else card * PEAK / DAYS_A_WEEK)
         return 3 * card <= gap or own.score * (1 - card / gap) >= LEAST_DAY_SCORE
 
-    return [own for at, own in enumerate(found) if at not in doubted or stands(own, doubted[at])]
+    if excused := {at: found[at] for at, cells in doubted.items() if not stands(found[at], cells)}:
+        moves = "; ".join(map(_in_words, excused.values()))
+        warn(f"not listed, since one very busy card can have made the move: {moves}", CellsLeftOut, 4)
+    return [own for at, own in enumerate(found) if at not in excused]
+
+
+def _in_words(own: Anomaly) -> str:
+    cell = ", ".join(f"{name} {label}" for name, label in own.labels.items() if label is not None)
+    return f"{cell or 'the total'} has {own.observed:,.0f} for {own.expected:,.0f} expected"
 
 
 def _most(cards: Busiest, cells: Cells) -> float:
@@ -95,7 +108,7 @@ def _most(cards: Busiest, cells: Cells) -> float:
 
 
 def _of_the_input(result: ResultFolder, moves: Sequence[Cells], days: int, sum_by: SumBy) -> list[Busiest]:
-    """In all of it, and on one weekday."""
+    """In all of it, and then on each weekday."""
     summary = result.summary
 
     def among(mode: str, labels: Iterable[str]) -> Filter:
@@ -103,14 +116,14 @@ def _of_the_input(result: ResultFolder, moves: Sequence[Cells], days: int, sum_b
         return Filter(name=summary.names.asked_as(mode), keeps=True, listed=listed, is_inherited=True)
 
     if not (card := next(iter(summary.rider_modes), None)):
-        return [{}, {}]
+        return [{}]
     common = [mode for mode in moves[0] if all(mode in own for own in moves)][:1]
     totals = sum_by(
         [card], tuple(among(mode, {label for own in moves for label in own[mode]}) for mode in common)
     )
     least = busiest.LEAST_ROWS_A_WEEK * max(1, days / DAYS_A_WEEK) * summary.event_worth
     if not len(rows := busiest.very_busy(totals.sums, least)):
-        return [{}, {}]
+        return [{}]
     cards, places = (
         totals.labels[0].take(rows),
         [own for own in result.modes if own.lower() in busiest.PLACES],
@@ -122,14 +135,16 @@ def _of_the_input(result: ResultFolder, moves: Sequence[Cells], days: int, sum_b
         except Forbidden:  # A gateway lets no analyst choose a few cards.
             margin = sum_by([card, mode], ())
         counts[mode] = np.atleast_3d(margin.sums)[cards.positions_in(margin.labels[0])]
+        if margin.labels[2:]:  # It has only the weekdays that it met.
+            counts[mode] = counts[mode] @ np.eye(DAYS_A_WEEK)[margin.labels[2].values]
         labels[mode] = margin.labels[1]
     sizes = {mode: result.shape[result.mode_index(mode)] for mode in counts}
     return [
         busiest.most_of(
-            ({mode: over_days(own[row], -1) for mode, own in counts.items()} for row in range(len(cards))),
+            ({mode: own[row][:, part].sum(-1) for mode, own in counts.items()} for row in range(len(cards))),
             labels,
             sizes,
             least,
         )
-        for over_days in (np.sum, np.max)
+        for part in (slice(None), *([day] for day in range(DAYS_A_WEEK) if margin.labels[2:]))
     ]

@@ -62,13 +62,13 @@ def night_to_come(by_hour: Array, options: InputOptions) -> range:
 def cut_short(hours: Array, usual: Array, first_hour: int, step: int, *, is_named: bool) -> list[int]:
     """The hours that an input's first day (`step` 1) or last (-1) lacks, up to one that it has in part.
 
-    A named end is whole, unless it lacks some of the night that files of calendar days would not have.
+    A named end is whole, but for the night that files of calendar days would not have.
     """
     order = np.roll(np.arange(HOURS_A_DAY), -first_hour)[::step]
     edge = order[: np.argmax(hours[order] > 0) + 1]
-    if is_named and not (step < 0 and usual[edge[edge < first_hour]].sum() >= TELLING / 2):
-        return []
     due = usual * min(1, hours.sum() / max(usual.sum() - usual[edge[:-1]].sum(), 1))
+    if is_named and (step > 0 or usual[edge := edge[edge < first_hour]].sum() < TELLING / 2):
+        return []
     lacks = due[edge] - hours[edge]
     is_short = [
         own > 3 * math.sqrt(2 * its)

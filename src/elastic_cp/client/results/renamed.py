@@ -46,9 +46,9 @@ def _successions(sides: Sides, axis: str) -> list[tuple[int, int]]:
         return []
     order = np.argsort(np.array(sides.dates)) if sides.dates else slice(None, None, -1)
     by_day = table.values[order].astype(float)
-    is_open = (by_day > 0) | (
-        False if table.unknown is None else table.unknown[order]
-    )  # An outage is no end.
+    is_open = by_day > 0
+    if table.unknown is not None:  # An outage is no end, but one of most labels shows none of them to exist.
+        is_open |= (table.unknown & (table.unknown.mean(axis=1, keepdims=True) <= 0.5))[order]
     first, last = is_open.argmax(axis=0), len(by_day) - 1 - is_open[::-1].argmax(axis=0)
     rates, margin = by_day.sum(axis=0) / (last - first + 1), len(by_day) > 2
     is_notable = rates >= LEAST_NEW / FAR**2 * by_day.sum() / len(by_day)
