@@ -81,3 +81,4 @@ Three models tested `e7d4e815` for most of an hour, each a part. Others then rea
 - One faulted `tied` fit ended 1.3% below the clean one, and that did not repeat.
 - Not tried: tokens across an upgrade, a restore on full disks, etcd 3.5 and later, a real cap by cgroup, failures during an audit under `--memory`, and deletions through a gateway while the leader is killed.
 - `track` misses a component whose 100 taps move wholly to other stations, which `fe49e0b7` caught. `changes` of a fit that a later `--riders` had freed once said that there was no earlier week.
+- Case `gateway-9` once did not end within 300 s, on a host with a load of 50: `changes` through two gateways whose proxies drop their connections.

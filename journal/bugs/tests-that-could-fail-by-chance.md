@@ -57,3 +57,7 @@ So the 2% is no property of the product on this input, and a search that ends el
 `test_the_rider_of_a_deleted_fits_filter_leaves_etcd` failed one whole run, after it had passed in five. It searched a running machine's folder with `Path.rglob`, just after deleting a job. Before Python 3.13 that raises if a folder goes between its listing and its opening. The test had guarded the reading of each file, and not the walk.
 
 Fifteen places in the tests searched folders that a node or an export was changing. They now use `found_in` of `tests/cluster/waiting.py`. The product had the same mistake once: `fit` sized its own cluster by such a walk of the input, where an exporter may be removing temporary files. `tests/client/test_cluster_size.py` shows that.
+
+## A machine that goes just before the closing step
+
+`test_deals.py` failed one whole run on the rule that an epoch begins with the momentum of the step that it resumes from. The record showed step 8 with a momentum of 0.85, and the next epoch resuming from it with 0.85. But the checker reads a step's momentum from the plan that follows it, which here was the closing step's, and that never has any. It now takes the resumed step's own plan in that case, and still demands the momentum. The kept record passes the rule.

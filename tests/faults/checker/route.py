@@ -129,6 +129,10 @@ class Epoch:
         for epoch in self._earlier:
             if self._began in epoch._numbers:
                 plan = epoch._plans.get(self._began + 1)
+                if plan and plan["closes"]:  # It has no momentum, and leaves that of the step before it.
+                    last = epoch._plans.get(self._began)
+                    found |= {True} if last and last["momentum"] else {False, True}
+                    continue
                 is_training = plan and plan["passes"] and not plan["refit"]
                 found |= {bool(plan["momentum"])} if is_training else {False, True}
         return found
